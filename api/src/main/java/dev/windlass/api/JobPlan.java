@@ -1,0 +1,26 @@
+package dev.windlass.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * A job in the form that the engine runs: a chain of loops. Every other operator is lowered to these.
+ *
+ * @param inputWidth the number of fields in a row of the source
+ */
+public record JobPlan(int inputWidth, List<Stage> stages, List<Declaration> declarations) {
+    /** One loop, and the maps and filters that lead up to it. */
+    public record Stage(UnaryOperator<Rows> transform, Loop.Factory loop) {}
+
+    public static JobPlan of(Job job, Map<String, String> parameters) {
+        Dataflow flow = new Dataflow(parameters);
+        job.define(flow);
+        return flow.plan();
+    }
+
+    /** Returns the declarations of one kind, in the order in which the job made them. */
+    public <T extends Declaration> List<T> declared(Class<T> kind) {
+        return declarations.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+}

@@ -1,0 +1,197 @@
+package dev.windlass.api;
+
+import java.util.Arrays;
+
+/**
+ * Rows with distinct {@linkplain Keys keys}, numbered densely in the order of insertion. A row's number is its
+ * <em>slot</em>. Not safe for use by several threads at once.
+ */
+public final class KeyedRows implements RowView {
+    /** The slot of a key that is not there. */
+    public static final int ABSENT = -1;
+
+    private static final int MIN_BUCKETS = 16;
+    private static final int MAX_BUCKETS = 1 << 30;
+    private static final byte[] NO_BYTES = {};
+
+    private final Rows rows;
+
+    /**
+     * An open-addressing index with linear probing. A bucket's low bits hold its slot plus one. The bits above them hold
+     * the rest of the key's hash, so that a probe rarely has to load a row that does not match.
+     */
+    private int[] buckets = new int[MIN_BUCKETS];
+
+    public KeyedRows(int width) {
+        rows = new Rows(width);
+    }
+
+    /** Returns the slot of a number, or {@link #ABSENT}. */
+    public int find(long key) {
+        return find(key, NO_BYTES, 0, 0);
+    }
+
+    /** Returns the slot of a key, or {@link #ABSENT}. */
+    public int find(long key, byte[] bytes, int offset, int length) {
+        return slotIn(buckets[probe(key, bytes, offset, length)]);
+    }
+
+    /** Returns the slot of a number, after adding a row of zeros for it if it had none. */
+    public int insert(long key) {
+        return insert(key, NO_BYTES, 0, 0);
+    }
+
+    /** Returns the slot of a key, after adding a row of zeros for it if it had none. */
+    public int insert(long key, byte[] bytes, int offset, int length) {
+        int bucket = probe(key, bytes, offset, length);
+        if (buckets[bucket] != 0) {
+            return slotIn(buckets[bucket]);
+        }
+        int slot = rows.add(key);
+        rows.appendBytes(bytes, offset, length);
+        buckets[bucket] = entry(hash(key), slot);
+        if (rows.size() > capacity(buckets.length)) {
+            reindex(rows.size());
+        }
+        return slot;
+    }
+
+    /** Returns the slot of another row's key, after adding a row of zeros for it if it had none. */
+    public int insertKeyOf(Rows source, int row) {
+        return insert(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
+    }
+
+    /** Sets any field but field 0, which is the key. */
+    public void set(int slot, int field, long value) {
+        rows.set(slot, field, value);
+    }
+
+    /** Adds copies of rows whose keys are distinct and not here yet. */
+    public void addAll(Rows source) {
+        int first = rows.size();
+        reserve(source.size());
+        rows.addRange(source, 0, source.size());
+        indexFrom(first);
+    }
+
+    /** Makes room for {@code moreRows} further rows. */
+    public void reserve(int moreRows) {
+        rows.reserve(moreRows);
+        if (rows.size() + moreRows > capacity(buckets.length)) {
+            reindex(rows.size() + moreRows);
+        }
+    }
+
+    /** Drops all but the first {@code newSize} rows. */
+    public void truncate(int newSize) {
+        // No earlier key probes past a later one, so emptying buckets newest first leaves no gap in a probe sequence.
+        for (int slot = rows.size() - 1; slot >= newSize; slot--) {
+            buckets[probe(rows.get(slot, 0), rows.bytes(), rows.bytesOffset(slot), rows.bytesLength(slot))] = 0;
+        }
+        rows.truncate(newSize);
+    }
+
+    /** Drops all rows and frees their memory. */
+    public void clear() {
+        rows.clear();
+        buckets = new int[MIN_BUCKETS];
+    }
+
+    /** Returns the rows themselves, in slot order. The caller must not add rows, drop them or change their keys. */
+    public Rows rows() {
+        return rows;
+    }
+
+    @Override
+    public int width() {
+        return rows.width();
+    }
+
+    @Override
+    public int size() {
+        return rows.size();
+    }
+
+    @Override
+    public long get(int slot, int field) {
+        return rows.get(slot, field);
+    }
+
+    @Override
+    public byte[] bytes() {
+        return rows.bytes();
+    }
+
+    @Override
+    public int bytesOffset(int slot) {
+        return rows.bytesOffset(slot);
+    }
+
+    @Override
+    public int bytesLength(int slot) {
+        return rows.bytesLength(slot);
+    }
+
+    /** Returns the bucket that holds the key, or else the empty one where it belongs. */
+    private int probe(long key, byte[] bytes, int offset, int length) {
+        int mask = buckets.length - 1;
+        int hash = hash(key);
+        for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
+            int entry = buckets[bucket];
+            if (entry == 0 || (((entry ^ hash) & ~mask) == 0 && hasKey(slotIn(entry), key, bytes, offset, length))) {
+                return bucket;
+            }
+        }
+    }
+
+    private boolean hasKey(int slot, long key, byte[] bytes, int offset, int length) {
+        if (rows.get(slot, 0) != key || rows.bytesLength(slot) != length) {
+            return false;
+        }
+        if (length == 0) {
+            return true;
+        }
+        int start = rows.bytesOffset(slot);
+        return Arrays.equals(rows.bytes(), start, start + length, bytes, offset, offset + length);
+    }
+
+    private void reindex(int rowCount) {
+        if (rowCount > capacity(MAX_BUCKETS)) {
+            throw new IllegalStateException("One partition holds at most " + capacity(MAX_BUCKETS) + " keys");
+        }
+        int length = buckets.length;
+        while (rowCount > capacity(length)) {
+            length *= 2;
+        }
+        buckets = new int[length];
+        indexFrom(0);
+    }
+
+    private void indexFrom(int firstSlot) {
+        int mask = buckets.length - 1;
+        for (int slot = firstSlot; slot < rows.size(); slot++) {
+            int hash = hash(rows.get(slot, 0));
+            int bucket = hash & mask;
+            while (buckets[bucket] != 0) {
+                bucket = (bucket + 1) & mask;
+            }
+            buckets[bucket] = entry(hash, slot);
+        }
+    }
+
+    private int entry(int hash, int slot) {
+        return (hash & -buckets.length) | (slot + 1);
+    }
+
+    private int slotIn(int entry) {
+        return (entry & (buckets.length - 1)) - 1;
+    }
+
+    private static int hash(long key) {
+        return (int) Keys.mix(key);
+    }
+
+    private static int capacity(int bucketCount) {
+        return bucketCount / 4 * 3;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.windlass.api;
+
+/**
+ * One partition's part in one window's lockstep loop.
+ *
+ * <p><b>Order.</b> The engine calls {@link #prepare} for each batch of input, then {@link #entry}, then {@link #step}
+ * once for each further superstep, then {@link #finish}. Every partition gets every call, whether or not it has input
+ * or messages. No partition starts a superstep before all have ended the previous one. The loop ends after a superstep
+ * in which nobody sends a message or votes to continue. A window without any input runs no loop.
+ *
+ * <p><b>Threads.</b> Calls on one instance never overlap, and each sees what the earlier ones did. They must not block.
+ *
+ * <p><b>Retries.</b> After a failure the engine drops all of the window's changes and starts again with a new instance.
+ * If it had saved the loop between two supersteps, the new instance gets the saved {@linkplain LoopContext loop state}
+ * and its first call is {@code step} or {@code finish}. So whatever a later call needs must be in loop state, in
+ * carried state or in a message: an instance's own fields do not survive.
+ *
+ * <p><b>Determinism.</b> Not required: exactly one run of each superstep counts. Messages arrive in any order.
+ */
+public interface Loop {
+    /**
+     * Looks at a batch of this partition's input, possibly while the window is still open and earlier windows are still
+     * running. Work done here does not delay the result. The batch must not be changed.
+     */
+    default void prepare(Rows batch) {}
+
+    /** Runs superstep 0, once the window has closed and the previous window has finished. */
+    void entry(Superstep step);
+
+    /** Runs one later superstep. */
+    void step(Superstep step);
+
+    /** Runs once the loop has ended. */
+    default void finish(Finish finish) {}
+
+    /** Creates the loop for each partition and window. */
+    @FunctionalInterface
+    interface Factory {
+        Loop create(LoopContext context);
+    }
+}

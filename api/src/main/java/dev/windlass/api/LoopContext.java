@@ -1,0 +1,19 @@
+package dev.windlass.api;
+
+/**
+ * Tells a {@link Loop} where it runs, and holds its <em>loop state</em>: rows that are private to one partition, loop
+ * and window. The engine saves loop state when it cuts a long loop, and frees it after the finish.
+ */
+public interface LoopContext {
+    long window();
+
+    int partition();
+
+    int partitions();
+
+    /** Returns the loop state of that name, which is empty at first. */
+    Rows rows(String name, int width);
+
+    /** Returns the keyed loop state of that name, which is empty at first. */
+    KeyedRows keyedRows(String name, int width);
+}

@@ -1,0 +1,242 @@
+package dev.windlass.api;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A growable batch of rows in flat arrays. Not safe for use by several threads at once.
+ *
+ * <p>For speed, row and field numbers are not checked beyond the bounds of the arrays.
+ */
+public final class Rows implements RowView {
+    private static final int MIN_CAPACITY = 8;
+    private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
+
+    /** Larger arrays grow by a quarter instead of doubling, because they are what fills a node's memory. */
+    private static final int DOUBLING_LIMIT = 1 << 17;
+
+    private static final long[] NO_FIELDS = {};
+    private static final int[] NO_ENDS = {};
+    private static final byte[] NO_BYTES = {};
+
+    private final int width;
+    private long[] fields = NO_FIELDS;
+    private int size;
+
+    /** Where each row's bytes end. Only rows up to the last one with bytes have an element. */
+    private int[] ends = NO_ENDS;
+
+    private int endCount;
+    private byte[] bytes = NO_BYTES;
+    private int byteCount;
+
+    public Rows(int width) {
+        if (width < 1) {
+            throw new IllegalArgumentException("A row needs at least one field, not " + width);
+        }
+        this.width = width;
+    }
+
+    /** Creates an empty batch with room for {@code capacity} rows. */
+    public Rows(int width, int capacity) {
+        this(width);
+        fields = new long[Math.multiplyExact(width, capacity)];
+    }
+
+    @Override
+    public int width() {
+        return width;
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    public boolean isEmpty() {
+        return size == 0;
+    }
+
+    @Override
+    public long get(int row, int field) {
+        return fields[row * width + field];
+    }
+
+    public void set(int row, int field, long value) {
+        fields[row * width + field] = value;
+    }
+
+    /** Adds a row of zeros, and returns its number. */
+    public int add() {
+        int start = size * width;
+        if (start + width > fields.length) {
+            reserve(1);
+        }
+        return size++;
+    }
+
+    /** Adds a row that starts with the given field, and returns its number. */
+    public int add(long first) {
+        int row = add();
+        fields[row * width] = first;
+        return row;
+    }
+
+    /** Adds a row that starts with the given fields, and returns its number. */
+    public int add(long first, long second) {
+        int row = add(first);
+        fields[row * width + 1] = second;
+        return row;
+    }
+
+    /** Adds a row that starts with the given fields, and returns its number. */
+    public int add(long first, long second, long third) {
+        int row = add(first, second);
+        fields[row * width + 2] = third;
+        return row;
+    }
+
+    /** Adds a row that starts with the given fields, and returns its number. */
+    public int add(long first, long second, long third, long fourth) {
+        int row = add(first, second, third);
+        fields[row * width + 3] = fourth;
+        return row;
+    }
+
+    /** Adds a copy of a row that is no wider than these, with its bytes, and returns its number. */
+    public int addCopy(RowView source, int sourceRow) {
+        int row = add();
+        for (int field = 0; field < source.width(); field++) {
+            set(row, field, source.get(sourceRow, field));
+        }
+        appendBytes(source.bytes(), source.bytesOffset(sourceRow), source.bytesLength(sourceRow));
+        return row;
+    }
+
+    /** Adds copies of the rows from {@code from} up to {@code to} of another batch of the same width. */
+    public void addRange(Rows source, int from, int to) {
+        if (source.width != width) {
+            throw new IllegalArgumentException("Rows of " + source.width + " fields cannot join rows of " + width);
+        }
+        reserve(to - from);
+        if (source.bytesOffset(from) == source.bytesOffset(to)) {
+            System.arraycopy(source.fields, from * width, fields, size * width, (to - from) * width);
+            size += to - from;
+            return;
+        }
+        for (int row = from; row < to; row++) {
+            addCopy(source, row);
+        }
+    }
+
+    /** Appends to the bytes of the last row. */
+    public void appendBytes(byte[] source, int offset, int length) {
+        if (length == 0) {
+            return;
+        }
+        if (length > bytes.length - byteCount) {
+            bytes = Arrays.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
+        }
+        if (size > ends.length) {
+            ends = Arrays.copyOf(ends, grown(ends.length, size));
+        }
+        while (endCount < size) {
+            ends[endCount++] = byteCount;
+        }
+        System.arraycopy(source, offset, bytes, byteCount, length);
+        byteCount += length;
+        ends[size - 1] = byteCount;
+    }
+
+    @Override
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    @Override
+    public int bytesOffset(int row) {
+        return row == 0 ? 0 : bytesEnd(row - 1);
+    }
+
+    @Override
+    public int bytesLength(int row) {
+        return byteCount == 0 ? 0 : bytesEnd(row) - bytesOffset(row);
+    }
+
+    /** Tells whether any row has bytes. */
+    public boolean hasBytes() {
+        return byteCount > 0;
+    }
+
+    /** Drops all but the first {@code newSize} rows. */
+    public void truncate(int newSize) {
+        Arrays.fill(fields, newSize * width, size * width, 0);
+        byteCount = bytesOffset(newSize);
+        endCount = Math.min(endCount, newSize);
+        size = newSize;
+    }
+
+    /** Drops all rows and frees their memory. */
+    public void clear() {
+        fields = NO_FIELDS;
+        ends = NO_ENDS;
+        bytes = NO_BYTES;
+        size = 0;
+        endCount = 0;
+        byteCount = 0;
+    }
+
+    /** Makes room for {@code moreRows} further rows. */
+    public void reserve(int moreRows) {
+        long needed = ((long) size + moreRows) * width;
+        if (needed > fields.length) {
+            fields = Arrays.copyOf(fields, grown(fields.length, Math.max(needed, (long) MIN_CAPACITY * width)));
+        }
+    }
+
+    /** Returns how many bytes {@link #writeTo} writes, which is also about the memory that the rows need. */
+    public long encodedBytes() {
+        return (4L + endCount) * Integer.BYTES + (long) size * width * Long.BYTES + byteCount;
+    }
+
+    /** Writes the rows in the buffer's byte order. The layout is part of the stored formats. */
+    public void writeTo(ByteBuffer out) {
+        out.putInt(width).putInt(size).putInt(endCount).putInt(byteCount);
+        out.asLongBuffer().put(fields, 0, size * width);
+        out.position(out.position() + size * width * Long.BYTES);
+        if (endCount > 0) {
+            out.asIntBuffer().put(ends, 0, endCount);
+            out.position(out.position() + endCount * Integer.BYTES).put(bytes, 0, byteCount);
+        }
+    }
+
+    /** Reads what {@link #writeTo} wrote. */
+    public static Rows readFrom(ByteBuffer in) {
+        Rows rows = new Rows(in.getInt());
+        rows.size = in.getInt();
+        rows.endCount = in.getInt();
+        rows.byteCount = in.getInt();
+        rows.fields = new long[rows.size * rows.width];
+        in.asLongBuffer().get(rows.fields);
+        in.position(in.position() + rows.fields.length * Long.BYTES);
+        if (rows.endCount > 0) {
+            rows.ends = new int[rows.endCount];
+            rows.bytes = new byte[rows.byteCount];
+            in.asIntBuffer().get(rows.ends);
+            in.position(in.position() + rows.endCount * Integer.BYTES).get(rows.bytes);
+        }
+        return rows;
+    }
+
+    private int bytesEnd(int row) {
+        return row < endCount ? ends[row] : byteCount;
+    }
+
+    private static int grown(int length, long needed) {
+        if (needed > MAX_ARRAY_LENGTH) {
+            throw new IllegalStateException("One batch of rows holds at most 2^31 fields and 2 GiB of bytes");
+        }
+        long preferred = length < DOUBLING_LIMIT ? 2L * length : (long) length + length / 4;
+        return Math.clamp(preferred, (int) needed, MAX_ARRAY_LENGTH);
+    }
+}

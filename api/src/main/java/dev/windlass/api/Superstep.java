@@ -1,0 +1,21 @@
+package dev.windlass.api;
+
+/** One partition's turn in one superstep. */
+public interface Superstep extends LoopPhase {
+    /** Returns 0 for the entry, and counts up from there. */
+    int number();
+
+    /**
+     * Returns the messages that the previous superstep sent to this partition, in batches that must not be changed. They
+     * can be read more than once. Any that this call does not keep are gone.
+     */
+    Iterable<Rows> inbox(Channel channel);
+
+    Outbox outbox(Channel channel);
+
+    /** Contributes to a value that every partition can read in the next superstep, or at the finish. */
+    void contribute(Aggregate aggregate, long value);
+
+    /** Asks for another superstep even if this one sends no message. */
+    void voteToContinue();
+}

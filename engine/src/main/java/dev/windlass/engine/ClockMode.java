@@ -1,0 +1,9 @@
+package dev.windlass.engine;
+
+/** What moves the watermark. */
+public enum ClockMode {
+    /** The median of the voters' clocks, minus the grace. */
+    WALL,
+    /** A client. It starts at 0. */
+    MANUAL
+}

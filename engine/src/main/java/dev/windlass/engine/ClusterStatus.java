@@ -1,0 +1,43 @@
+package dev.windlass.engine;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a cluster is doing.
+ *
+ * @param ready whether input is being accepted
+ * @param fullyReplicated whether every node is up and checked and every copy is in place
+ * @param published the latest published window; null if there is none, or if this node cannot be sure which it is
+ * @param firstOpenWindow the earliest window that still takes input; null if this node cannot be sure
+ * @param epoch counts the times that partitions have been assigned
+ * @param backlogBytes accepted input that is not published yet
+ * @param blockedBy what the next window is waiting for, in words
+ */
+public record ClusterStatus(
+        boolean ready,
+        boolean fullyReplicated,
+        @Nullable Long published,
+        @Nullable Long firstOpenWindow,
+        ClockMode clock,
+        @Nullable Integer coordinator,
+        long epoch,
+        long backlogBytes,
+        String blockedBy,
+        List<NodeStatus> nodes) {
+
+    /** How one node is doing. {@code detail} says what it is busy with or what is wrong. */
+    public record NodeStatus(int id, NodeState state, int partitions, String detail) {}
+
+    /** A node's part in the cluster. */
+    public enum NodeState {
+        UP,
+        /** Restoring partitions or copies. */
+        RECOVERING,
+        /** Alive, but given no work, because it keeps failing or cannot reach other nodes. */
+        EXCLUDED,
+        DOWN,
+        /** The node that was asked cannot reach the coordinator. */
+        UNKNOWN
+    }
+}

@@ -1,0 +1,46 @@
+package dev.windlass.engine;
+
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * A cluster, as a client sees it through any one node.
+ *
+ * <p>Any thread but a fiber may call these methods. They block, for a few seconds at most unless they say otherwise,
+ * and throw {@link EngineException} when they have no answer.
+ */
+public interface Engine {
+    /**
+     * Logs a batch of records, and returns once the verdict on them is durable. A repeat with the same key, on any node,
+     * gets the same verdict for at least {@link EngineSettings#keyRetention} and adds nothing.
+     */
+    Verdict submit(Submission submission);
+
+    /** Closes every window that ends at or before {@code time}. Needs the manual clock. */
+    void advanceWatermark(long time);
+
+    /** Switches to the wall clock for good. */
+    void useWallClock();
+
+    /** Returns the latest published window, which is no older than any that a client was shown before this call. */
+    OptionalLong latestWindow();
+
+    /** Returns a window that is published and still kept, after waiting up to {@code wait} for its publication. */
+    WindowSummary summary(long window, Duration wait);
+
+    /** Returns the first window with input after the given one, among those that are published and still kept. */
+    Optional<WindowSummary> nextWithInput(long afterWindow);
+
+    /** Opens a window that is published and still kept. */
+    PublishedWindow open(long window);
+
+    /** Hands over the accepted records of a published window, in no particular order, on the calling thread. */
+    void readInput(long window, Consumer<Rows> consumer);
+
+    /** Describes the cluster as well as this node can. It never fails. */
+    ClusterStatus status();
+}

@@ -1,0 +1,101 @@
+package dev.windlass.engine;
+
+import java.time.Duration;
+
+/**
+ * What an operator chooses. All nodes of a cluster have the same settings, apart from {@code memoryBytes}.
+ *
+ * @param nodes how many nodes there are, numbered from 0
+ * @param partitions fixed when the cluster is created
+ * @param window fixed when the cluster is created
+ * @param grace how long after its end a window stays open on the wall clock
+ * @param clock the clock that a new cluster starts on
+ * @param futureWindows how many windows past the current one take input
+ * @param keptWindows how many of the latest windows can be read
+ * @param keptInputWindows how many of the latest windows keep their raw input
+ * @param keyRetention how long an idempotency key keeps its verdict
+ * @param maxSupersteps a loop that needs more fails
+ * @param memoryBytes the heap that this node may use, from which its buffers are sized
+ */
+public record EngineSettings(
+        int nodes,
+        int partitions,
+        Duration window,
+        Duration grace,
+        ClockMode clock,
+        int futureWindows,
+        long keptWindows,
+        long keptInputWindows,
+        Duration keyRetention,
+        int maxSupersteps,
+        long memoryBytes) {
+
+    public static final int MAX_VOTERS = 5;
+    public static final int DEFAULT_FUTURE_WINDOWS = 8;
+    public static final int DEFAULT_MAX_SUPERSTEPS = 1_000_000;
+    public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(1);
+
+    private static final int MIN_DEFAULT_KEPT_WINDOWS = 1_440;
+
+    public EngineSettings {
+        require(nodes >= 1, "A cluster needs at least one node");
+        require(partitions >= 1 && partitions <= 65_536, "A cluster has 1 to 65,536 partitions");
+        require(window.toMillis() >= 1, "A window lasts at least 1 ms");
+        require(!grace.isNegative(), "The grace cannot be negative");
+        require(futureWindows >= 0, "The number of future windows cannot be negative");
+        require(keptWindows >= 1 && keptInputWindows >= 1, "At least one window must be kept");
+        require(maxSupersteps >= 1, "A loop needs at least one superstep");
+    }
+
+    /** Returns the defaults for everything but the arguments. */
+    public static EngineSettings of(int nodes, Duration window, Duration grace, ClockMode clock) {
+        long kept = defaultKeptWindows(window);
+        return new EngineSettings(
+                nodes,
+                defaultPartitions(nodes),
+                window,
+                grace,
+                clock,
+                DEFAULT_FUTURE_WINDOWS,
+                kept,
+                kept,
+                DEFAULT_KEY_RETENTION,
+                DEFAULT_MAX_SUPERSTEPS,
+                Runtime.getRuntime().maxMemory());
+    }
+
+    /** Returns enough partitions that a dead node's go to many survivors, and few enough to keep metadata small. */
+    public static int defaultPartitions(int nodes) {
+        return Math.max(Math.min(8 * nodes, 2_000), 3 * nodes);
+    }
+
+    /** Returns a day of windows, and never fewer than 1,440. */
+    public static long defaultKeptWindows(Duration window) {
+        return Math.max(
+                MIN_DEFAULT_KEPT_WINDOWS, Math.ceilDiv(Duration.ofDays(1).toMillis(), Math.max(1, window.toMillis())));
+    }
+
+    /** Returns how many nodes, counted from node 0, vote on metadata and may coordinate. */
+    public static int voters(int nodes) {
+        return Math.min(nodes, MAX_VOTERS);
+    }
+
+    public long windowOf(long time) {
+        return Math.floorDiv(time, window.toMillis());
+    }
+
+    /** Returns a window's first millisecond, or the nearest long to it. */
+    public long startOf(long windowNumber) {
+        long length = window.toMillis();
+        if (windowNumber > Long.MAX_VALUE / length) {
+            return Long.MAX_VALUE;
+        }
+        return windowNumber < Long.MIN_VALUE / length ? Long.MIN_VALUE : windowNumber * length;
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

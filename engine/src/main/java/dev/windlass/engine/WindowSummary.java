@@ -1,0 +1,10 @@
+package dev.windlass.engine;
+
+/**
+ * The facts about one published window. Times are milliseconds since 1970, by the cluster's clock.
+ *
+ * @param records how many records were accepted into it, repeats included
+ * @param dueAt when it was due to close: its end plus the grace, or the watermark call
+ */
+public record WindowSummary(
+        long window, long start, long end, long records, int supersteps, long dueAt, long closedAt, long publishedAt) {}

@@ -1,0 +1,67 @@
+package dev.windlass.engine.platform;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replicated append-only logs, each written by one node, once.
+ *
+ * <p>Every future completes within a few seconds, and fails if too few copies can be reached. The store replaces lost
+ * and damaged copies by itself, and may seal a ledger under its writer to do so.
+ */
+public interface Ledgers {
+    /** The largest entry that the engine appends. */
+    int MAX_ENTRY_BYTES = 1 << 20;
+
+    /** Creates an empty ledger. Fails if too few nodes can take copies now, because they are down or full. */
+    CompletableFuture<Writer> create();
+
+    /**
+     * Seals a ledger, unless it is sealed already, and opens it for reading. Its writer gets no further confirmation.
+     * Every confirmed entry is in it, and everyone who seals it sees the same entries.
+     */
+    CompletableFuture<Reader> seal(long ledgerId);
+
+    /** Removes a ledger, if it is there, and frees its space. */
+    CompletableFuture<Void> delete(long ledgerId);
+
+    /** Names the nodes that seem to be down, so that no time is lost on them. It replaces the last such hint. */
+    void avoid(Set<Integer> nodes);
+
+    /** Tells what is known now about the copies that this node looks after. */
+    Copies copies();
+
+    /** The cluster may lose another disk once every node is up and reports {@link #COMPLETE}. */
+    enum Copies {
+        /** This node's disk has been checked since it started, and no copy that it knows of is missing. */
+        COMPLETE,
+        /** Copies are being checked or made again. */
+        REPAIRING,
+        /** This node's disk has no room. */
+        DISK_FULL
+    }
+
+    /** The confirmed entries of one ledger, numbered from 0. */
+    interface Reader {
+        long id();
+
+        /** Returns how many entries can be read. */
+        int size();
+
+        /** Reads the entries from {@code from} up to, but not including, {@code to}. Damaged bytes never come back. */
+        CompletableFuture<List<byte[]>> read(int from, int to);
+
+        /** Frees this handle. Closing a writer seals the ledger, and its unconfirmed appends may go either way. */
+        void close();
+    }
+
+    /** The one handle that can append to a ledger. */
+    interface Writer extends Reader {
+        /**
+         * Appends an entry, and confirms it once it and all earlier entries are synced on three nodes, or on every node
+         * of a smaller cluster. If the future fails, all later ones do too, and only sealing shows which entries exist.
+         */
+        CompletableFuture<Void> append(byte[] entry);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.windlass.engine.platform;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A small replicated store of versioned values, which never loses a write that it has confirmed.
+ *
+ * <p>A key is a short name of letters, digits, dots and hyphens. Every future completes within a few seconds. One that
+ * fails leaves the outcome unknown: the write may have happened, or may still happen.
+ */
+public interface Metadata {
+    /** The version of a key that has no value. */
+    int ABSENT = -1;
+
+    /** The largest value that can be stored. */
+    int MAX_VALUE_BYTES = 900_000;
+
+    /** Reads a value that is at least as new as every write confirmed, to any node, before this call. */
+    CompletableFuture<Optional<Versioned>> read(String key);
+
+    /**
+     * Stores a value if the key's version is still {@code expectedVersion}, and tells whether it was. The new version
+     * is {@code expectedVersion + 1}. An answer of false means that this call changed nothing.
+     */
+    CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value);
+
+    /** Removes a key, if it is there. */
+    CompletableFuture<Void> delete(String key);
+
+    /** A value and its version. */
+    record Versioned(byte[] value, int version) {}
+}

@@ -1,0 +1,31 @@
+package dev.windlass.engine.platform;
+
+/**
+ * Carries frames between nodes, which are numbered from 0.
+ *
+ * <p>A frame arrives whole and unchanged, or not at all. It may be lost without notice, delayed or overtaken.
+ */
+public interface Network {
+    /** The largest frame that the engine sends. */
+    int MAX_FRAME_BYTES = 96 << 20;
+
+    /** Sends a frame to another node. The caller never changes {@code frame} afterwards. */
+    void send(int node, Lane lane, byte[] frame);
+
+    /** Sets the one receiver of this node's frames. Frames that arrive before this call are lost. */
+    void listen(Receiver receiver);
+
+    /** Frames in one lane never queue behind frames in the other. */
+    enum Lane {
+        /** Small frames whose delay would be mistaken for a failure. */
+        CONTROL,
+        /** Input, loop messages and query results. */
+        BULK
+    }
+
+    /** Takes ownership of each frame, and returns quickly. */
+    @FunctionalInterface
+    interface Receiver {
+        void receive(int sender, byte[] frame);
+    }
+}

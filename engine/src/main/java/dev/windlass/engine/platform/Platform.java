@@ -1,0 +1,4 @@
+package dev.windlass.engine.platform;
+
+/** One node's view of the world. */
+public record Platform(Scheduler scheduler, Network network, Ledgers ledgers, Metadata metadata, Scratch scratch) {}

@@ -1,0 +1,37 @@
+package dev.windlass.engine.platform;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * One node's clocks, randomness and threads.
+ *
+ * <p>The engine is written as <em>fibers</em>: blocking code that takes turns. At most one fiber of a node runs at a
+ * time, and it keeps its turn until it ends or calls {@link #park}. So fibers share state without locks. Each fiber has
+ * a {@link Thread} of its own.
+ */
+public interface Scheduler {
+    /** Milliseconds since an arbitrary start. Never moves back, and keeps running while the process is paused. */
+    long monotonicMillis();
+
+    /** Milliseconds since 1970 by this node's clock, which may be wrong and may jump. */
+    long wallMillis();
+
+    /** Returns a source of randomness, for use on fibers only. */
+    RandomGenerator random();
+
+    /** Starts a fiber, which first runs some time after this call has returned. */
+    void spawn(Runnable fiber);
+
+    /** Gives up the calling fiber's turn until {@code wake} has completed, normally or not. */
+    void park(CompletableFuture<?> wake);
+
+    /** Returns a future that completes after a delay. Completing or cancelling it earlier frees the timer. */
+    CompletableFuture<Void> timer(long delayMillis);
+
+    /** Runs {@code work}, which never parks, beside the fibers. The future fails with whatever it throws. */
+    CompletableFuture<Void> compute(Runnable work);
+
+    /** Returns how many calls of {@link #compute} can usefully run at once. */
+    int cores();
+}

@@ -1,0 +1,81 @@
+package dev.windlass.engine.platform;
+
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.random.RandomGenerator;
+
+/** Real time, with fibers as virtual threads that hold one lock while it is their turn. */
+public final class ThreadScheduler implements Scheduler {
+    /** Threads beyond the cores, so that a short query does not queue behind the steps of a loop. */
+    private static final int SPARE_THREADS = 2;
+
+    private final ReentrantLock turn = new ReentrantLock();
+    private final RandomGenerator random = new SplittableRandom();
+    private final long startNanos = System.nanoTime();
+    private final ExecutorService computeThreads;
+    private final int cores;
+
+    public ThreadScheduler(int cores) {
+        this.cores = cores;
+        // Platform threads, because the operating system pre-empts them: a long step cannot starve a heartbeat.
+        this.computeThreads = Executors.newFixedThreadPool(
+                cores + SPARE_THREADS,
+                Thread.ofPlatform().name("compute-", 0).daemon().factory());
+    }
+
+    @Override
+    public long monotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void spawn(Runnable fiber) {
+        Thread.startVirtualThread(() -> {
+            turn.lock();
+            try {
+                fiber.run();
+            } finally {
+                turn.unlock();
+            }
+        });
+    }
+
+    @Override
+    public void park(CompletableFuture<?> wake) {
+        turn.unlock();
+        try {
+            wake.handle((_, _) -> true).join();
+        } finally {
+            turn.lock();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> timer(long delayMillis) {
+        return new CompletableFuture<Void>().completeOnTimeout(null, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public CompletableFuture<Void> compute(Runnable work) {
+        return CompletableFuture.runAsync(work, computeThreads);
+    }
+
+    @Override
+    public int cores() {
+        return cores;
+    }
+}
