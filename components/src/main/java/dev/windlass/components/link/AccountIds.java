@@ -1,0 +1,45 @@
+package dev.windlass.components.link;
+
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+
+/** A list of {@link AccountId}s in flat arrays. */
+public final class AccountIds {
+    private final Rows rows = new Rows(1);
+
+    public static AccountIds of(AccountId... ids) {
+        AccountIds list = new AccountIds();
+        for (AccountId id : ids) {
+            list.add(id);
+        }
+        return list;
+    }
+
+    public void add(long integer) {
+        rows.add(integer);
+    }
+
+    public void add(AccountId id) {
+        rows.add(id.key());
+        rows.appendBytes(id.text(), 0, id.text().length);
+    }
+
+    /** Adds the id that a row holds in one of its fields and its bytes. */
+    public void addFrom(RowView source, int row, int field) {
+        rows.add(source.get(row, field));
+        rows.appendBytes(source.bytes(), source.bytesOffset(row), source.bytesLength(row));
+    }
+
+    public int size() {
+        return rows.size();
+    }
+
+    public AccountId get(int index) {
+        return AccountId.read(rows, index, 0);
+    }
+
+    /** Returns the ids as keys. A row without bytes is the integer in its field 0, and any other is its UTF-8 bytes. */
+    public RowView rows() {
+        return rows;
+    }
+}

@@ -1,0 +1,92 @@
+package dev.windlass.components.link;
+
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+
+/**
+ * Writes and reads links as rows, with no object for each link. {@link LinkEnd} reads the accounts.
+ *
+ * <p>The fields are the time and the keys of the two accounts. A link between integers with no kind has no bytes. Any
+ * other has one byte for the length of each id's text (0 for an integer), then those texts, then the kind.
+ */
+public final class LinkRows {
+    public static final int WIDTH = 3;
+    public static final int MAX_KIND_BYTES = 64;
+
+    static final int HEADER_BYTES = 2;
+
+    /** Element n is n, so that a length can be appended without allocating. */
+    private static final byte[] LENGTHS = new byte[AccountId.MAX_BYTES + 1];
+
+    static {
+        for (int length = 0; length < LENGTHS.length; length++) {
+            LENGTHS[length] = (byte) length;
+        }
+    }
+
+    private LinkRows() {}
+
+    /** Adds a link between two integers, with no kind. */
+    public static void add(Rows out, long src, long dst, long time) {
+        out.add(time, src, dst);
+    }
+
+    /**
+     * Adds a link whose ids and kind are ranges of UTF-8 in one array. An id that spells an integer becomes that integer.
+     *
+     * @throws IllegalArgumentException if an id or the kind is not valid, in which case nothing is added
+     */
+    public static void add(
+            Rows out,
+            byte[] utf8,
+            int srcOffset,
+            int srcLength,
+            int dstOffset,
+            int dstLength,
+            long time,
+            int kindOffset,
+            int kindLength) {
+        int srcStored = Spelling.storedLength("src", utf8, srcOffset, srcLength);
+        int dstStored = Spelling.storedLength("dst", utf8, dstOffset, dstLength);
+        Spelling.checkText("kind", utf8, kindOffset, kindLength, MAX_KIND_BYTES);
+        out.add(
+                time,
+                Spelling.key(utf8, srcOffset, srcLength, srcStored),
+                Spelling.key(utf8, dstOffset, dstLength, dstStored));
+        appendTexts(out, utf8, srcOffset, srcStored, utf8, dstOffset, dstStored, utf8, kindOffset, kindLength);
+    }
+
+    public static long time(RowView links, int row) {
+        return links.get(row, 0);
+    }
+
+    /** Returns where the kind starts in {@link RowView#bytes()}. */
+    public static int kindOffset(RowView links, int row) {
+        return LinkEnd.DST.textOffset(links, row) + LinkEnd.DST.textLength(links, row);
+    }
+
+    public static int kindLength(RowView links, int row) {
+        int length = links.bytesLength(row);
+        return length == 0 ? 0 : links.bytesOffset(row) + length - kindOffset(links, row);
+    }
+
+    static void appendTexts(
+            Rows out,
+            byte[] src,
+            int srcOffset,
+            int srcLength,
+            byte[] dst,
+            int dstOffset,
+            int dstLength,
+            byte[] kind,
+            int kindOffset,
+            int kindLength) {
+        if (srcLength + dstLength + kindLength > 0) {
+            out.appendBytes(LENGTHS, srcLength, 1);
+            out.appendBytes(LENGTHS, dstLength, 1);
+            out.appendBytes(src, srcOffset, srcLength);
+            out.appendBytes(dst, dstOffset, dstLength);
+            out.appendBytes(kind, kindOffset, kindLength);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package dev.windlass.components.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Keys;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+
+/** The rules for ids and kinds that arrive as text. Each breach is an {@link IllegalArgumentException}. */
+final class Spelling {
+    private static final byte[] MAX_DIGITS = "9223372036854775807".getBytes(UTF_8);
+    private static final byte[] MIN_DIGITS = "9223372036854775808".getBytes(UTF_8);
+
+    private Spelling() {}
+
+    /** Checks an id, and returns how many of its bytes are stored: none if it spells an integer, otherwise all. */
+    static int storedLength(String what, byte[] bytes, int offset, int length) {
+        if (isInteger(bytes, offset, length)) {
+            return 0;
+        }
+        if (length == 0) {
+            throw new IllegalArgumentException(what + " is empty");
+        }
+        checkText(what, bytes, offset, length, AccountId.MAX_BYTES);
+        return length;
+    }
+
+    /** Returns the long part of an id's key, given its {@link #storedLength}. */
+    static long key(byte[] bytes, int offset, int length, int storedLength) {
+        if (storedLength > 0) {
+            return Keys.hash(bytes, offset, length);
+        }
+        boolean negative = bytes[offset] == '-';
+        long value = 0;
+        for (int position = negative ? offset + 1 : offset; position < offset + length; position++) {
+            value = value * 10 + (bytes[position] - '0');
+        }
+        return negative ? -value : value;
+    }
+
+    static void checkText(String what, byte[] bytes, int offset, int length, int maxBytes) {
+        if (length > maxBytes) {
+            throw new IllegalArgumentException(what + " has " + length + " bytes, and the limit is " + maxBytes);
+        }
+        int allBits = 0;
+        for (int position = offset; position < offset + length; position++) {
+            allBits |= bytes[position];
+        }
+        if (allBits >= 0) {
+            return; // ASCII, which needs no decoder.
+        }
+        try {
+            UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(what + " is not valid UTF-8", e);
+        }
+    }
+
+    /** Unlike {@link String#getBytes}, refuses half a surrogate pair, which would turn two ids into one. */
+    static byte[] encode(String what, String text) {
+        try {
+            ByteBuffer encoded = UTF_8.newEncoder().encode(CharBuffer.wrap(text));
+            byte[] bytes = new byte[encoded.remaining()];
+            encoded.get(bytes);
+            return bytes;
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(what + " is not valid Unicode", e);
+        }
+    }
+
+    /** Tells whether the bytes are what {@link Long#toString(long)} gives for some value. */
+    private static boolean isInteger(byte[] bytes, int offset, int length) {
+        int end = offset + length;
+        boolean negative = length > 0 && bytes[offset] == '-';
+        int start = negative ? offset + 1 : offset;
+        int digits = end - start;
+        if (digits == 0 || digits > MAX_DIGITS.length || (bytes[start] == '0' && length > 1)) {
+            return false;
+        }
+        for (int position = start; position < end; position++) {
+            if (bytes[position] < '0' || bytes[position] > '9') {
+                return false;
+            }
+        }
+        return digits < MAX_DIGITS.length
+                || Arrays.compare(bytes, start, end, negative ? MIN_DIGITS : MAX_DIGITS, 0, digits) <= 0;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.windlass.components.read;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.Link;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what an analyst needs to investigate a component, or <em>ring</em>. A limit out of range or a cursor that is not
+ * valid is an {@link IllegalArgumentException}.
+ */
+public interface RingReader extends ComponentsReader {
+    int MAX_MEMBERS = 100_000;
+    int MAX_RINGS = 1_000;
+    int MAX_MERGES = 1_000;
+    int MAX_PATH_LINKS = 10_000;
+
+    /**
+     * Returns up to {@code limit} members of an account's ring, or nothing if the account is unseen.
+     *
+     * @param cursor null for the first page, and then the previous page's {@code next}, in the same window
+     */
+    Optional<Members> members(AccountId account, int limit, @Nullable String cursor);
+
+    /** Returns the first {@code limit} rings of at most {@code maxSize} accounts. By growth, only rings that grew. */
+    List<Ring> top(Order order, int limit, long maxSize);
+
+    /** Returns why two accounts are linked. An unseen account is connected to nothing. */
+    Path path(AccountId from, AccountId to);
+
+    /**
+     * Returns, in pages, each label of the previous window that is no longer one and each account new in this window,
+     * with its label and size now.
+     */
+    Iterator<Labels> merges();
+
+    /** Returns the latest {@code limit} merges that made an account's ring, or nothing if the account is unseen. */
+    Optional<History> history(AccountId account, int limit);
+
+    enum Order {
+        SIZE,
+        GROWTH
+    }
+
+    /** One page of a ring's members. After the last page, {@code next} is null. */
+    record Members(
+            AccountId label,
+            long size,
+            AccountIds members,
+            @Nullable String next) {}
+
+    /** A ring, whose {@code growth} is its size minus that of its largest part in the previous window. */
+    record Ring(AccountId label, long size, long growth) {}
+
+    /**
+     * Accepted links that lead from one account to another, in order, each the way round that it was sent.
+     *
+     * @param links empty if not connected, and null if the path found is longer than {@link #MAX_PATH_LINKS}
+     */
+    record Path(boolean connected, @Nullable List<Link> links) {}
+
+    /**
+     * How a ring came to be. It is followed back through the largest part of each merge.
+     *
+     * @param formedWindow the first window in which that line had two accounts, or null for a ring of one
+     * @param merges newest first
+     * @param more whether there are earlier merges than these
+     */
+    record History(AccountId label, long size, @Nullable Long formedWindow, List<Merge> merges, boolean more) {}
+
+    /** A ring or a new account, with the label and size it had until {@code window}, and the link that brought it in. */
+    record Merge(long window, AccountId label, long size, Link link) {}
+}
