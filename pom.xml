@@ -24,6 +24,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- ./windlass takes a jar's age for the age of the whole build. -->
+    <maven.jar.forceCreation>true</maven.jar.forceCreation>
     <test.jvm.flags>
       -Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
       --add-opens=java.base/java.io=ALL-UNNAMED -Djava.net.preferIPv4Stack=true

@@ -1,0 +1,52 @@
+package dev.windlass.server.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpellingTest {
+    @ParameterizedTest
+    @CsvSource({"0s,0", "500ms,500", "2s,2000", "90s,90000", "1m,60000", "1h,3600000", "1d,86400000"})
+    void readsAndWritesDurations(String text, long millis) {
+        assertThat(Durations.parse(text)).hasMillis(millis);
+        assertThat(Durations.format(Duration.ofMillis(millis))).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "5", "s", "-1s", "1.5s", "1w", "1 s", "999999999999d"})
+    void refusesOtherDurations(String text) {
+        assertThatIllegalArgumentException().isThrownBy(() -> Durations.parse(text));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "60000,60000",
+        "-1,-1",
+        "1970-01-01T00:01:00Z,60000",
+        "1970-01-01t00:00:59.9999z,59999",
+        "1970-01-01 01:01:00+01:00,60000",
+        "1969-12-31T23:59:59.9995Z,-1"
+    })
+    void readsTimes(String text, long millis) {
+        assertThat(Times.parseMillis(text)).isEqualTo(millis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "1.5", "9223372036854775808", "1970-01-01", "1970-01-01T00:00:00", "2026-02-30T00:00:00Z"})
+    void refusesOtherTimes(String text) {
+        assertThatIllegalArgumentException().isThrownBy(() -> Times.parseMillis(text));
+    }
+
+    @Test
+    void excerptsAreShortAndPrintable() {
+        assertThat(Excerpts.quote("a\nb")).isEqualTo("'a?b'");
+        assertThat(Excerpts.quote("x".repeat(40))).isEqualTo("'" + "x".repeat(40) + "'");
+        assertThat(Excerpts.quote("x".repeat(41))).isEqualTo("'" + "x".repeat(40) + "...'");
+    }
+}
