@@ -12,6 +12,7 @@
 
   <modules>
     <module>api</module>
+    <module>traffic</module>
     <module>engine</module>
     <module>components</module>
     <module>simulation</module>
