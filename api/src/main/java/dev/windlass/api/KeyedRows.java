@@ -61,6 +61,15 @@ public final class KeyedRows implements RowView {
         return insert(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
     }
 
+    /** Inserts the key of each row, and returns the slots. */
+    public int[] insertKeysOf(Rows source) {
+        int[] slots = new int[source.size()];
+        for (int row = 0; row < slots.length; row++) {
+            slots[row] = insertKeyOf(source, row);
+        }
+        return slots;
+    }
+
     /** Sets any field but field 0, which is the key. */
     public void set(int slot, int field, long value) {
         rows.set(slot, field, value);

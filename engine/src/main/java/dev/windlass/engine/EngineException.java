@@ -29,6 +29,21 @@ public final class EngineException extends RuntimeException {
         return new EngineException(Reason.UNAVAILABLE, message);
     }
 
+    public static EngineException noLongerKept(long window) {
+        return new EngineException(Reason.NO_LONGER_KEPT, "Window " + window + " is no longer kept");
+    }
+
+    public static EngineException notPublished(long window) {
+        return new EngineException(Reason.NOT_PUBLISHED, "Window " + window + " is not published yet");
+    }
+
+    /** Reports that the job's code threw {@code cause} at the place that {@code where} names. */
+    public static EngineException jobFailed(String where, Throwable cause) {
+        EngineException failure = new EngineException(Reason.JOB_FAILED, where + ": " + cause);
+        failure.initCause(cause);
+        return failure;
+    }
+
     public Reason reason() {
         return reason;
     }

@@ -1,0 +1,198 @@
+package dev.windlass.engine.local;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.loop.Catalog;
+import dev.windlass.engine.loop.CutPart;
+import dev.windlass.engine.loop.Mail;
+import dev.windlass.engine.loop.PartitionLoop;
+import dev.windlass.engine.loop.Tally;
+import dev.windlass.engine.loop.Threads;
+import dev.windlass.engine.loop.WindowLoop;
+import dev.windlass.engine.platform.Scratch;
+import dev.windlass.engine.read.PartitionRows;
+import dev.windlass.engine.read.RoutedWindow;
+import dev.windlass.engine.state.CarriedState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Runs a job window by window. One thread at a time runs windows, and any thread may read those that have run. */
+public final class LocalRunner implements AutoCloseable {
+    private static final long BUFFER_BYTES = Long.MAX_VALUE;
+
+    /** Below this many records, a window is done sooner on the calling thread alone. */
+    private static final int PARALLEL_FROM_RECORDS = 2_000;
+
+    private final Catalog catalog;
+    private final Options options;
+    private final Scratch scratch = OffHeapRegion::new;
+    private final List<CarriedState> states;
+    private final NavigableMap<Long, long[]> totals = Collections.synchronizedNavigableMap(new TreeMap<>());
+    private long latestWindow = CarriedState.NO_WINDOW;
+    private int nextPartition;
+
+    public LocalRunner(JobPlan job, Options options) {
+        this.catalog = Catalog.of(job);
+        this.options = options;
+        this.states = IntStream.range(0, options.partitions())
+                .mapToObj(partition -> new CarriedState(job, partition, options.partitions(), scratch))
+                .toList();
+        totals.put(Long.MIN_VALUE, catalog.identities());
+    }
+
+    /**
+     * Runs a window that is not negative, and later than all before it. The batches go to the partitions in turn.
+     *
+     * @throws EngineException if the job fails, in which case the window has changed nothing
+     */
+    public WindowRun run(long window, List<Rows> batches) {
+        if (window <= latestWindow) {
+            throw new IllegalArgumentException("Window " + window + " does not come after window " + latestWindow);
+        }
+        long records = batches.stream().mapToLong(Rows::size).sum();
+        WindowRun run = new WindowRun(0, 0, new long[states.size()]);
+        if (records > 0) {
+            try {
+                run = runLoop(window, deal(batches), new PoolThreads(records >= PARALLEL_FROM_RECORDS));
+            } catch (EngineException e) {
+                states.forEach(state -> state.rollBackTo(latestWindow));
+                throw e;
+            }
+        }
+        latestWindow = window;
+        long oldestKept = window - options.keptWindows() + 1;
+        if (oldestKept > 0) {
+            states.forEach(state -> state.forgetBefore(oldestKept - 1));
+            totals.headMap(totals.floorKey(oldestKept)).clear();
+        }
+        return run;
+    }
+
+    /** Reads the state that a window left. A window that was skipped counts as empty. */
+    public PublishedWindow open(long window) {
+        return new RoutedWindow(window, states.size()) {
+            @Override
+            public long total(Aggregate total) {
+                Map.Entry<Long, long[]> latest = totals.floorEntry(window);
+                if (latest == null) {
+                    throw EngineException.noLongerKept(window);
+                }
+                return latest.getValue()[catalog.numberOf(total)];
+            }
+
+            @Override
+            protected List<Rows> answer(Query query, List<PartitionRows> requests) {
+                Query declared = catalog.queries().get(catalog.numberOf(query));
+                return requests.stream()
+                        .map(request -> states.get(request.partition()).answer(declared, request.rows(), window))
+                        .toList();
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        states.forEach(CarriedState::close);
+    }
+
+    private WindowRun runLoop(long window, List<List<Rows>> inputs, Threads threads) {
+        List<WindowLoop.Share> shares = newShares(window, inputs);
+        WindowLoop loop = newLoop(window, shares, threads);
+        long messages = 0;
+        while (!loop.ended()) {
+            Mail mail = new Mail(BUFFER_BYTES, scratch);
+            Tally tally = loop.superstep(mail);
+            loop.advance(tally, mail);
+            messages += tally.messages();
+            if (options.restoreAtEverySuperstep() && loop.canCut()) {
+                List<List<byte[]>> cut = save(loop, shares);
+                states.forEach(state -> state.rollBackTo(latestWindow));
+                shares = newShares(window, inputs);
+                loop = newLoop(window, shares, threads);
+                restore(loop, shares, cut);
+            }
+        }
+        List<PartitionLoop.Outcome> outcomes = loop.finish();
+        totals.put(
+                window,
+                outcomes.stream().map(PartitionLoop.Outcome::totals).reduce(catalog.identities(), catalog::fold));
+        long[] work = outcomes.stream().mapToLong(PartitionLoop.Outcome::work).toArray();
+        return new WindowRun(loop.position().barriers(), messages, work);
+    }
+
+    private List<List<Rows>> deal(List<Rows> batches) {
+        List<List<Rows>> inputs = new ArrayList<>();
+        states.forEach(_ -> inputs.add(new ArrayList<>()));
+        for (Rows batch : batches) {
+            inputs.get(nextPartition).add(batch);
+            nextPartition = (nextPartition + 1) % states.size();
+        }
+        return inputs;
+    }
+
+    private List<WindowLoop.Share> newShares(long window, List<List<Rows>> inputs) {
+        return states.stream()
+                .map(state -> new WindowLoop.Share(
+                        new PartitionLoop(catalog, window, state.partition(), states.size()),
+                        state,
+                        inputs.get(state.partition())))
+                .toList();
+    }
+
+    private WindowLoop newLoop(long window, List<WindowLoop.Share> shares, Threads threads) {
+        var limits = new WindowLoop.Limits(states.size(), options.maxSupersteps(), BUFFER_BYTES);
+        return new WindowLoop(catalog, limits, threads, window, shares, new Mail(BUFFER_BYTES, scratch));
+    }
+
+    private static List<List<byte[]>> save(WindowLoop loop, List<WindowLoop.Share> shares) {
+        return shares.stream()
+                .map(share -> loop.save(share).stream()
+                        .map(part -> CutPart.FORMAT.encode(part.get()))
+                        .toList())
+                .toList();
+    }
+
+    private static void restore(WindowLoop loop, List<WindowLoop.Share> shares, List<List<byte[]>> cut) {
+        for (WindowLoop.Share share : shares) {
+            cut.get(share.state().partition()).forEach(part -> loop.restore(share, CutPart.FORMAT.decode(part)));
+        }
+    }
+
+    /**
+     * How a job is run.
+     *
+     * @param restoreAtEverySuperstep saves the loop before each step, drops it and restores it, as a crash would
+     * @param keptWindows how many of the latest windows can be read
+     */
+    public record Options(int partitions, boolean restoreAtEverySuperstep, long keptWindows, int maxSupersteps) {
+        public static Options defaults() {
+            return new Options(8, false, Long.MAX_VALUE, EngineSettings.DEFAULT_MAX_SUPERSTEPS);
+        }
+
+        public Options withPartitions(int count) {
+            return new Options(count, restoreAtEverySuperstep, keptWindows, maxSupersteps);
+        }
+
+        public Options withRestoreAtEverySuperstep(boolean restore) {
+            return new Options(partitions, restore, keptWindows, maxSupersteps);
+        }
+
+        public Options withKeptWindows(long count) {
+            return new Options(partitions, restoreAtEverySuperstep, count, maxSupersteps);
+        }
+
+        public Options withMaxSupersteps(int limit) {
+            return new Options(partitions, restoreAtEverySuperstep, keptWindows, limit);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.windlass.engine.loop;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.state.WindowChanges;
+import dev.windlass.engine.wire.StoredFormat;
+
+/** A piece of one partition's share of a loop that was saved between two supersteps. Part of the stored format. */
+public sealed interface CutPart {
+    StoredFormat<CutPart> FORMAT = new StoredFormat<>("cut of a loop", CutPart.class, 1);
+
+    /** Comes first. {@code totals} is what earlier loops of the window have published. */
+    record Header(Position position, long[] totals) implements CutPart {}
+
+    /** What the window has done to carried state so far. */
+    record Carried(WindowChanges changes) implements CutPart {}
+
+    /** A batch of input to a loop other than the first, whose input is in the log. */
+    record Input(Rows rows) implements CutPart {}
+
+    /** One named piece of loop state. */
+    record LoopRows(String name, boolean keyed, Rows rows) implements CutPart {}
+
+    /** Messages that were sent and are not delivered yet. */
+    record Feedback(int channel, Rows messages) implements CutPart {}
+}

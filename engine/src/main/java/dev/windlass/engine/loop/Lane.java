@@ -1,0 +1,57 @@
+package dev.windlass.engine.loop;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Outbox;
+import dev.windlass.engine.platform.Network;
+import org.jspecify.annotations.Nullable;
+
+/** What one thread sends and contributes in one superstep, over all the partitions that it runs. */
+final class Lane {
+    /** Large enough to make a parcel's overhead small, and small enough to be combined within the processor's cache. */
+    private static final long PARCEL_BYTES = 32 << 10;
+
+    private final Catalog catalog;
+    private final int partitions;
+    private final Mail mail;
+    private final long outboxBytes;
+    private final @Nullable SortingOutbox[] outboxes;
+    private final long[] aggregates;
+    private boolean votedToContinue;
+
+    Lane(Catalog catalog, int partitions, Mail mail, long bufferBytes) {
+        this.catalog = catalog;
+        this.partitions = partitions;
+        this.mail = mail;
+        this.outboxBytes = Math.min(PARCEL_BYTES * partitions, Math.min(bufferBytes, Network.MAX_FRAME_BYTES) / 4);
+        this.outboxes = new SortingOutbox[catalog.channels().size()];
+        this.aggregates = catalog.identities();
+    }
+
+    Outbox outbox(Channel channel) {
+        int number = catalog.numberOf(channel);
+        SortingOutbox outbox = outboxes[number];
+        if (outbox == null) {
+            outbox = new SortingOutbox(catalog.channels().get(number), number, partitions, mail, outboxBytes);
+            outboxes[number] = outbox;
+        }
+        return outbox;
+    }
+
+    void contribute(Aggregate aggregate, long value) {
+        catalog.contribute(aggregates, aggregate, value);
+    }
+
+    void voteToContinue() {
+        votedToContinue = true;
+    }
+
+    /** Posts the messages that are still held, and sums up. */
+    Tally finish() {
+        long messages = 0;
+        for (SortingOutbox outbox : outboxes) {
+            messages += outbox == null ? 0 : outbox.flush();
+        }
+        return new Tally(messages, votedToContinue, false, aggregates);
+    }
+}

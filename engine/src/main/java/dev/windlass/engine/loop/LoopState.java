@@ -1,0 +1,64 @@
+package dev.windlass.engine.loop;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One loop's private state in one partition and window. */
+final class LoopState implements LoopContext {
+    private final long window;
+    private final int partition;
+    private final int partitions;
+    private final Map<String, Rows> plain = new LinkedHashMap<>();
+    private final Map<String, KeyedRows> keyed = new LinkedHashMap<>();
+
+    LoopState(long window, int partition, int partitions) {
+        this.window = window;
+        this.partition = partition;
+        this.partitions = partitions;
+    }
+
+    @Override
+    public long window() {
+        return window;
+    }
+
+    @Override
+    public int partition() {
+        return partition;
+    }
+
+    @Override
+    public int partitions() {
+        return partitions;
+    }
+
+    @Override
+    public Rows rows(String name, int width) {
+        return plain.computeIfAbsent(name, _ -> new Rows(width));
+    }
+
+    @Override
+    public KeyedRows keyedRows(String name, int width) {
+        return keyed.computeIfAbsent(name, _ -> new KeyedRows(width));
+    }
+
+    List<CutPart> save() {
+        List<CutPart> parts = new ArrayList<>();
+        plain.forEach((name, rows) -> parts.add(new CutPart.LoopRows(name, false, rows)));
+        keyed.forEach((name, rows) -> parts.add(new CutPart.LoopRows(name, true, rows.rows())));
+        return parts;
+    }
+
+    void restore(CutPart.LoopRows saved) {
+        if (saved.keyed()) {
+            keyedRows(saved.name(), saved.rows().width()).addAll(saved.rows());
+        } else {
+            plain.put(saved.name(), saved.rows());
+        }
+    }
+}

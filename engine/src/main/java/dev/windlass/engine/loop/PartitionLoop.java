@@ -1,0 +1,138 @@
+package dev.windlass.engine.loop;
+
+import dev.windlass.api.Loop;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.WindowChanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at one window in one partition: takes the job through its loops, and saves and restores it.
+ *
+ * <p>Its methods run the job's code, so they are for compute threads. Once one has thrown, all later ones do.
+ */
+public final class PartitionLoop {
+    private final Catalog catalog;
+    private final long window;
+    private final int partition;
+    private final int partitions;
+    private int stage;
+    private StageRun run;
+    private int preparedBatches;
+    private long[] totals;
+    private long work;
+    private @Nullable EngineException failure;
+
+    public PartitionLoop(Catalog catalog, long window, int partition, int partitions) {
+        this.catalog = catalog;
+        this.window = window;
+        this.partition = partition;
+        this.partitions = partitions;
+        this.totals = catalog.identities();
+        this.run = newRun(0);
+    }
+
+    /** Prepares those batches that are new. The list is the window's input so far, in the order of the log. */
+    public synchronized void prepare(List<Rows> input) {
+        runJob("while preparing its input", () -> {
+            for (; preparedBatches < input.size(); preparedBatches++) {
+                run.prepare(input.get(preparedBatches));
+                work += input.get(preparedBatches).size();
+            }
+        });
+    }
+
+    synchronized void superstep(CarriedState state, Position position, List<Mail.Parcel> inbox, Lane lane) {
+        if (position.stage() > stage) {
+            List<Rows> emitted = finishStage(state, position);
+            run = newRun(++stage);
+            runJob("while preparing the input of loop " + stage, () -> emitted.forEach(run::prepare));
+        }
+        Turn.Stepping turn = new Turn.Stepping(catalog, state, run.input(), position, inbox, lane);
+        runJob("in superstep " + position.barriers(), state, loop -> {
+            if (position.superstep() == 0) {
+                loop.entry(turn);
+            } else {
+                loop.step(turn);
+            }
+        });
+        work += turn.received();
+    }
+
+    synchronized Outcome finish(CarriedState state, Position position) {
+        finishStage(state, position);
+        return new Outcome(state.changes(), totals, work);
+    }
+
+    /** Returns the parts of a cut. They share memory with the loop, which must wait until they are written. */
+    synchronized List<CutPart> save(CarriedState state, Position position) {
+        List<CutPart> parts = new ArrayList<>();
+        parts.add(new CutPart.Header(position, totals));
+        parts.add(new CutPart.Carried(state.changes()));
+        if (stage > 0) {
+            run.input().forEach(batch -> parts.add(new CutPart.Input(batch)));
+        }
+        parts.addAll(run.state().save());
+        return parts;
+    }
+
+    /** Replaces whatever has been prepared with the start of a saved loop. */
+    synchronized void restoreHeader(CutPart.Header header, List<Rows> input) {
+        stage = header.position().stage();
+        totals = header.totals();
+        run = newRun(stage);
+        preparedBatches = input.size();
+        if (stage == 0) {
+            runJob("while preparing its input", () -> input.forEach(run::addInput));
+        }
+    }
+
+    synchronized void restoreInput(Rows batch) {
+        run.input().add(batch);
+    }
+
+    synchronized void restoreRows(CutPart.LoopRows rows) {
+        run.state().restore(rows);
+    }
+
+    private List<Rows> finishStage(CarriedState state, Position position) {
+        Turn.Finishing turn = new Turn.Finishing(catalog, state, run.input(), position.aggregated(), totals);
+        runJob("at the finish, after " + position.barriers() + " supersteps", state, loop -> loop.finish(turn));
+        return turn.emitted();
+    }
+
+    private StageRun newRun(int stageNumber) {
+        return new StageRun(catalog.job().stages().get(stageNumber), new LoopState(window, partition, partitions));
+    }
+
+    private void runJob(String when, CarriedState state, Consumer<Loop> call) {
+        synchronized (state) {
+            state.enter(window);
+            runJob(when, () -> call.accept(run.loop()));
+        }
+    }
+
+    private void runJob(String when, Runnable call) {
+        if (failure == null) {
+            try {
+                call.run();
+                return;
+            } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
+                failure = EngineException.jobFailed(
+                        "Window " + window + " failed " + when + ", in partition " + partition, e);
+            }
+        }
+        throw failure;
+    }
+
+    /**
+     * What a partition has to show for a window.
+     *
+     * @param work how many input records and messages it has read
+     */
+    public record Outcome(WindowChanges changes, long[] totals, long work) {}
+}

@@ -1,0 +1,121 @@
+package dev.windlass.engine.loop;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Combiner;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts one thread's messages on one channel by partition, and combines and posts them whenever it holds enough. */
+final class SortingOutbox implements Outbox {
+    private static final int MAX_MESSAGE_BYTES = 256 << 10;
+
+    private final Channel channel;
+    private final int channelNumber;
+    private final Mail mail;
+    private final long limitBytes;
+    private final @Nullable Rows[] batches;
+    private final int rowBytes;
+    private Rows lastBatch;
+    private long heldBytes;
+    private long posted;
+
+    /** A first guess at each batch's size, from the previous round of posting. */
+    private int expectedRows;
+
+    SortingOutbox(Channel channel, int channelNumber, int partitions, Mail mail, long limitBytes) {
+        this.channel = channel;
+        this.channelNumber = channelNumber;
+        this.mail = mail;
+        this.limitBytes = limitBytes;
+        this.batches = new Rows[partitions];
+        this.rowBytes = channel.width() * Long.BYTES;
+        this.lastBatch = new Rows(channel.width());
+    }
+
+    @Override
+    public void send(long first) {
+        batchFor(first).add(first);
+    }
+
+    @Override
+    public void send(long first, long second) {
+        requireWidth(2);
+        batchFor(first).add(first, second);
+    }
+
+    @Override
+    public void send(long first, long second, long third) {
+        requireWidth(3);
+        batchFor(first).add(first, second, third);
+    }
+
+    @Override
+    public void send(long first, long second, long third, long fourth) {
+        requireWidth(4);
+        batchFor(first).add(first, second, third, fourth);
+    }
+
+    @Override
+    public void sendCopy(RowView source, int row) {
+        requireWidth(source.width());
+        batchFor(source.get(row, 0)).addCopy(source, row);
+        countBytes(source.bytesLength(row));
+    }
+
+    @Override
+    public void appendBytes(byte[] source, int offset, int length) {
+        lastBatch.appendBytes(source, offset, length);
+        countBytes(length);
+    }
+
+    /** Posts what is left, and returns how many messages have been posted in all. */
+    long flush() {
+        Combiner combiner = channel.combiner();
+        long held = 0;
+        for (int partition = 0; partition < batches.length; partition++) {
+            Rows batch = batches[partition];
+            if (batch != null) {
+                Rows messages = combiner == null ? batch : Combining.fold(combiner, channel.width(), List.of(batch));
+                mail.post(partition, channelNumber, messages);
+                held += batch.size();
+                posted += messages.size();
+                batches[partition] = null;
+            }
+        }
+        expectedRows = (int) (held * 9 / 8 / batches.length);
+        heldBytes = 0;
+        return posted;
+    }
+
+    private Rows batchFor(long firstField) {
+        if (heldBytes >= limitBytes) {
+            flush();
+        }
+        heldBytes += rowBytes;
+        int partition = channel.routing().partitionOf(firstField, batches.length);
+        Rows batch = batches[partition];
+        if (batch == null) {
+            batch = new Rows(channel.width(), expectedRows);
+            batches[partition] = batch;
+        }
+        lastBatch = batch;
+        return batch;
+    }
+
+    private void requireWidth(int fields) {
+        if (fields > channel.width()) {
+            throw new IllegalArgumentException(
+                    "A message on '" + channel.name() + "' has " + channel.width() + " fields, not " + fields);
+        }
+    }
+
+    private void countBytes(int length) {
+        heldBytes += length;
+        if (length > 0 && lastBatch.bytesLength(lastBatch.size() - 1) > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("A message on '" + channel.name() + "' is larger than 256 KiB");
+        }
+    }
+}

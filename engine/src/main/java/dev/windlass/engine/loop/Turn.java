@@ -1,0 +1,164 @@
+package dev.windlass.engine.loop;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Archive;
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Combiner;
+import dev.windlass.api.Finish;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import dev.windlass.engine.state.CarriedState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** What a loop is handed for one call. */
+abstract sealed class Turn implements LoopPhase {
+    final Catalog catalog;
+    private final CarriedState state;
+    private final List<Rows> input;
+    private final long[] aggregated;
+
+    private Turn(Catalog catalog, CarriedState state, List<Rows> input, long[] aggregated) {
+        this.catalog = catalog;
+        this.state = state;
+        this.input = Collections.unmodifiableList(input);
+        this.aggregated = aggregated;
+    }
+
+    @Override
+    public final List<Rows> input() {
+        return input;
+    }
+
+    @Override
+    public final Table table(TableSpec spec) {
+        return state.table(spec);
+    }
+
+    @Override
+    public final Archive archive(ArchiveSpec spec) {
+        return state.archive(spec);
+    }
+
+    @Override
+    public final <T> T cache(Class<T> type, Supplier<T> create) {
+        return state.cache(type, create);
+    }
+
+    @Override
+    public final long aggregated(Aggregate aggregate) {
+        return aggregated[catalog.numberOf(aggregate)];
+    }
+
+    /** A turn in a superstep. */
+    static final class Stepping extends Turn implements Superstep {
+        private final int number;
+        private final List<Mail.Parcel> parcels;
+        private final Lane lane;
+        private long received;
+
+        Stepping(
+                Catalog catalog,
+                CarriedState state,
+                List<Rows> input,
+                Position position,
+                List<Mail.Parcel> parcels,
+                Lane lane) {
+            super(catalog, state, input, position.aggregated());
+            this.number = position.superstep();
+            this.parcels = parcels;
+            this.lane = lane;
+        }
+
+        @Override
+        public int number() {
+            return number;
+        }
+
+        @Override
+        public Iterable<Rows> inbox(Channel channel) {
+            int channelNumber = catalog.numberOf(channel);
+            List<Mail.Parcel> own = new ArrayList<>();
+            for (Mail.Parcel parcel : parcels) {
+                if (parcel.channel() == channelNumber) {
+                    own.add(parcel);
+                }
+            }
+            Iterable<Rows> batches = () -> opening(own.iterator());
+            Combiner combiner = channel.combiner();
+            return combiner == null || own.size() <= 1
+                    ? batches
+                    : List.of(Combining.fold(combiner, channel.width(), batches));
+        }
+
+        @Override
+        public Outbox outbox(Channel channel) {
+            return lane.outbox(channel);
+        }
+
+        @Override
+        public void contribute(Aggregate aggregate, long value) {
+            lane.contribute(aggregate, value);
+        }
+
+        @Override
+        public void voteToContinue() {
+            lane.voteToContinue();
+        }
+
+        /** Returns how many messages the loop has read. */
+        long received() {
+            return received;
+        }
+
+        /** Opens parcels one by one, so that those in scratch space are never all in memory. */
+        private Iterator<Rows> opening(Iterator<Mail.Parcel> unopened) {
+            return new Iterator<>() {
+                @Override
+                public boolean hasNext() {
+                    return unopened.hasNext();
+                }
+
+                @Override
+                public Rows next() {
+                    Rows messages = unopened.next().contents().get();
+                    received += messages.size();
+                    return messages;
+                }
+            };
+        }
+    }
+
+    /** The turn at a loop's finish. */
+    static final class Finishing extends Turn implements Finish {
+        private final long[] totals;
+        private final List<Rows> emitted = new ArrayList<>();
+
+        Finishing(Catalog catalog, CarriedState state, List<Rows> input, long[] aggregated, long[] totals) {
+            super(catalog, state, input, aggregated);
+            this.totals = totals;
+        }
+
+        @Override
+        public void emit(Rows rows) {
+            emitted.add(rows);
+        }
+
+        @Override
+        public void publish(Aggregate total, long value) {
+            catalog.contribute(totals, total, value);
+        }
+
+        List<Rows> emitted() {
+            return emitted;
+        }
+    }
+}
