@@ -1,0 +1,83 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.engine.platform.Ledgers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** One node's bookie, its client of all bookies, and the repair of its copies. */
+public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
+    /** Longer than a restart takes, so that a restart moves no data. */
+    private static final Duration GIVE_UP_ON_NODE_AFTER = Duration.ofSeconds(60);
+
+    private final Peers peers;
+    private final Catalog catalog;
+    private final LedgerClient client;
+    private final BookieSupervisor supervisor;
+
+    private BookKeeperLedgers(Peers peers, Catalog catalog, LedgerClient client, BookieSupervisor supervisor) {
+        this.peers = peers;
+        this.catalog = catalog;
+        this.client = client;
+        this.supervisor = supervisor;
+    }
+
+    /** Starts this node's part of the store. It waits for ZooKeeper, but for no other bookie. */
+    public static BookKeeperLedgers start(NodeConfig config) throws IOException, InterruptedException {
+        return start(config, GIVE_UP_ON_NODE_AFTER, DiskSpace.of(config.dataDir()));
+    }
+
+    static BookKeeperLedgers start(NodeConfig config, Duration giveUpOnNodeAfter, DiskSpace space)
+            throws IOException, InterruptedException {
+        Peers peers = new Peers(config, giveUpOnNodeAfter, System::nanoTime);
+        Catalog catalog = new Catalog(config);
+        LedgerClient client = null;
+        try {
+            StoreDirectory directory = new StoreDirectory(config.dataDir().resolve("ledgers"), catalog.join());
+            client = new LedgerClient(peers, catalog);
+            BookieSupervisor supervisor = new BookieSupervisor(peers, catalog, client, directory, space);
+            supervisor.start();
+            return new BookKeeperLedgers(peers, catalog, client, supervisor);
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            if (client != null) {
+                client.close();
+            }
+            catalog.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public CompletableFuture<Writer> create() {
+        return LedgerWriter.create(client, catalog);
+    }
+
+    @Override
+    public CompletableFuture<Reader> seal(long ledgerId) {
+        return LedgerReader.seal(client, ledgerId);
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(long ledgerId) {
+        return catalog.delete(ledgerId);
+    }
+
+    @Override
+    public void avoid(Set<Integer> nodes) {
+        peers.avoid(nodes);
+    }
+
+    @Override
+    public Copies copies() {
+        return supervisor.copies();
+    }
+
+    @Override
+    public void close() {
+        supervisor.close();
+        client.close();
+        catalog.close();
+    }
+}

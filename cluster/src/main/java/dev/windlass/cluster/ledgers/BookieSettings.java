@@ -1,0 +1,63 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.Port;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+
+/** How a bookie is set up: small, since it shares its process with the engine, and quick to free space. */
+final class BookieSettings {
+    private static final int FILE_MIB = 32;
+
+    private BookieSettings() {}
+
+    static ServerConfiguration of(NodeConfig config, Path store) {
+        ServerConfiguration settings = new ServerConfiguration();
+        settings.setBookieId(Peers.bookieOf(config.id()).getId());
+        settings.setBookiePort(config.self().port(Port.BOOKIE));
+        settings.setAllowLoopback(true);
+        // A bookie binds the advertised address only if an interface is named. Which one it is does not matter.
+        settings.setAdvertisedAddress(config.bindAddress());
+        settings.setListeningInterface("default");
+
+        settings.setServerNumIOThreads(1);
+        settings.setNumAddWorkerThreads(0);
+        settings.setNumReadWorkerThreads(2);
+        settings.setNumHighPriorityWorkerThreads(1);
+        settings.setNumLongPollWorkerThreads(0);
+        settings.setRequestTimerTickDurationMs(1_000);
+        settings.setStatisticsEnabled(false);
+        // Otherwise one paused reader holds up the threads that serve all the others.
+        settings.setReadWorkerThreadsThrottlingEnabled(false);
+
+        settings.setJournalDirName(store.resolve("journal").toString());
+        settings.setJournalFlushWhenQueueEmpty(true);
+        settings.setMaxJournalSizeMB(FILE_MIB);
+        settings.setMaxBackupJournals(0);
+        settings.setProperty("journalPreAllocSizeMB", 4);
+        settings.setJournalMaxMemorySizeMb(32);
+        settings.setJournalWriteBufferSizeKB(256);
+
+        settings.setLedgerDirNames(new String[] {store.resolve("entries").toString()});
+        settings.setEntryLogSizeLimit((long) FILE_MIB << 20);
+        settings.setEntryLogFilePreAllocationEnabled(false);
+        settings.setFlushInterval(2_000);
+        settings.setProperty("dbStorage_writeCacheMaxSizeMb", 32);
+        // The operating system caches reads. A cache here would also keep serving a damaged entry after its repair.
+        settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 0);
+        settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
+        settings.setProperty("dbStorage_rocksDB_blockCacheSize", 8 << 20);
+        settings.setProperty("dbStorage_rocksDB_blockSize", 8 << 10);
+        settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
+        settings.setProperty("dbStorage_rocksDB_logLevel", "error");
+
+        settings.setGcWaitTime(2_000);
+        settings.setGcOverreplicatedLedgerWaitTime(0, TimeUnit.SECONDS);
+        settings.setVerifyMetadataOnGc(false);
+        settings.setMinorCompactionInterval(0);
+        settings.setMajorCompactionInterval(4);
+        settings.setMajorCompactionThreshold(0.5);
+        return settings;
+    }
+}

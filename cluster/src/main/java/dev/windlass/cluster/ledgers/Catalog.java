@@ -1,0 +1,271 @@
+package dev.windlass.cluster.ledgers;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.windlass.cluster.NodeConfig;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.versioning.LongVersion;
+import org.apache.bookkeeper.versioning.Version;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Where each ledger's copies are, in ZooKeeper, with an index for each node so that none has to read it all.
+ *
+ * <pre>
+ * /ledgers                      the format and the cluster's random name
+ * /ledgers/records/ID           see {@link LedgerRecords}
+ * /ledgers/nodes/N/ID           node N has, or once had, a copy of the ledger
+ * /ledgers/nodes/N/ID.VERSION   asks node N to check its copy
+ * </pre>
+ *
+ * A record and its index entries change in one transaction.
+ */
+final class Catalog implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+    private static final String ROOT = "/ledgers";
+    private static final String RECORDS = ROOT + "/records";
+    private static final String NODES = ROOT + "/nodes";
+    private static final String FORMAT = "1 ";
+    private static final int ANY_VERSION = -1;
+
+    private final int nodes;
+    private final CatalogSession session;
+
+    /** One node's index. It is unchanged for as long as {@code version} is. */
+    record Index(long version, Set<Long> ledgers, List<CheckRequest> requests) {
+        static final Index UNREAD = new Index(-1, Set.of(), List.of());
+    }
+
+    record CheckRequest(long ledgerId, String path) {}
+
+    Catalog(NodeConfig config) throws IOException {
+        nodes = config.nodes().size();
+        session = new CatalogSession(config);
+    }
+
+    /** Sets the catalog up unless another node has, and returns the cluster's name. It waits for ZooKeeper. */
+    String join() throws IOException, InterruptedException {
+        while (true) {
+            try {
+                String root = Futures.await(session.call(this::readOrCreateRoot));
+                if (!root.startsWith(FORMAT)) {
+                    throw new IllegalStateException("The ledger catalog was written by a newer version of Windlass");
+                }
+                return root.substring(FORMAT.length());
+            } catch (IOException e) {
+                LOG.info("Waiting for ZooKeeper, to read the ledger catalog: {}", e.getMessage());
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    CompletableFuture<Versioned<LedgerMetadata>> create(LedgerMetadata metadata) {
+        return session.call(zooKeeper -> {
+            LedgerMetadata annotated = LedgerRecords.annotated(metadata);
+            byte[] record = LedgerRecords.encode(annotated);
+            String path = recordPath(metadata.getLedgerId());
+            List<Op> changes = new ArrayList<>(List.of(createOp(path, record)));
+            changes.addAll(indexNewHolders(metadata, annotated));
+            try {
+                zooKeeper.multi(changes);
+            } catch (KeeperException.NodeExistsException _) {
+                boolean madeByEarlierAttempt = Arrays.equals(record, zooKeeper.getData(path, false, null));
+                if (!madeByEarlierAttempt) {
+                    throw new BKException.BKLedgerExistException();
+                }
+            }
+            return new Versioned<>(annotated, new LongVersion(0));
+        });
+    }
+
+    CompletableFuture<Versioned<LedgerMetadata>> read(long ledgerId) {
+        return session.call(zooKeeper -> read(zooKeeper, ledgerId));
+    }
+
+    /** Replaces a record that is still at version {@code current}, and asks some nodes to check their copies. */
+    CompletableFuture<Versioned<LedgerMetadata>> update(LedgerMetadata metadata, Version current, Set<Integer> check) {
+        return session.call(zooKeeper -> {
+            long ledgerId = metadata.getLedgerId();
+            int version = numberOf(current);
+            LedgerMetadata annotated = LedgerRecords.annotated(metadata);
+            List<Op> changes = new ArrayList<>();
+            changes.add(Op.setData(recordPath(ledgerId), LedgerRecords.encode(annotated), version));
+            changes.addAll(indexNewHolders(metadata, annotated));
+            Collection<Integer> asked = LedgerRecords.endsRecovery(metadata)
+                    ? Peers.nodesOf(metadata.getAllEnsembles().lastEntry().getValue())
+                    : check;
+            asked.forEach(node -> changes.add(createOp(indexPath(node, ledgerId) + "." + version, new byte[0])));
+            try {
+                zooKeeper.multi(changes);
+            } catch (KeeperException.BadVersionException _) {
+                throw new BKException.BKMetadataVersionException();
+            } catch (KeeperException.NoNodeException _) {
+                throw new BKException.BKNoSuchLedgerExistsOnMetadataServerException();
+            }
+            return new Versioned<>(annotated, new LongVersion(version + 1L));
+        });
+    }
+
+    CompletableFuture<Void> delete(long ledgerId) {
+        return session.run(zooKeeper -> {
+            while (true) {
+                try {
+                    Versioned<LedgerMetadata> record = read(zooKeeper, ledgerId);
+                    List<Op> changes = new ArrayList<>();
+                    changes.add(Op.delete(recordPath(ledgerId), numberOf(record.getVersion())));
+                    for (int node : LedgerRecords.holders(record.getValue())) {
+                        changes.add(Op.delete(indexPath(node, ledgerId), ANY_VERSION));
+                    }
+                    zooKeeper.multi(changes);
+                    return;
+                } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException
+                        | KeeperException.NoNodeException _) {
+                    return;
+                } catch (KeeperException.BadVersionException _) {
+                    // The ledger may have gained a holder, so read it again.
+                }
+            }
+        });
+    }
+
+    /** Returns a node's index, which may be a little stale. It costs one small read while {@code known} is current. */
+    CompletableFuture<Index> index(int node, Index known) {
+        return session.call(zooKeeper -> {
+            Stat stat = zooKeeper.exists(indexPath(node), false);
+            return stat != null && stat.getPzxid() == known.version() ? known : list(zooKeeper, node);
+        });
+    }
+
+    /** Returns a node's index with every change made before this call. */
+    CompletableFuture<Index> currentIndex(int node) {
+        return session.call(zooKeeper -> {
+            awaitQuorum(zooKeeper);
+            return list(zooKeeper, node);
+        });
+    }
+
+    /** Returns those of some ledgers that certainly have no record. */
+    CompletableFuture<Set<Long>> deletedAmong(Collection<Long> ledgerIds) {
+        return session.call(zooKeeper -> {
+            awaitQuorum(zooKeeper);
+            Set<Long> deleted = new HashSet<>();
+            for (long ledgerId : ledgerIds) {
+                if (zooKeeper.exists(recordPath(ledgerId), false) == null) {
+                    deleted.add(ledgerId);
+                }
+            }
+            return deleted;
+        });
+    }
+
+    CompletableFuture<Void> dismiss(CheckRequest request) {
+        return session.run(zooKeeper -> {
+            try {
+                zooKeeper.delete(request.path(), ANY_VERSION);
+            } catch (KeeperException.NoNodeException _) {
+                // An earlier attempt succeeded.
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    private String readOrCreateRoot(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        if (zooKeeper.exists(ROOT, false) == null) {
+            List<Op> layout = new ArrayList<>();
+            layout.add(createOp(ROOT, (FORMAT + UUID.randomUUID()).getBytes(US_ASCII)));
+            layout.add(createOp(RECORDS, new byte[0]));
+            layout.add(createOp(NODES, new byte[0]));
+            for (int node = 0; node < nodes; node++) {
+                layout.add(createOp(indexPath(node), new byte[0]));
+            }
+            try {
+                zooKeeper.multi(layout);
+            } catch (KeeperException.NodeExistsException _) {
+                // Another node was first.
+            }
+        }
+        return new String(zooKeeper.getData(ROOT, false, null), US_ASCII);
+    }
+
+    private static Versioned<LedgerMetadata> read(ZooKeeper zooKeeper, long ledgerId)
+            throws KeeperException, InterruptedException, IOException, BKException {
+        zooKeeper.sync(ROOT);
+        try {
+            Stat stat = new Stat();
+            byte[] record = zooKeeper.getData(recordPath(ledgerId), false, stat);
+            return new Versioned<>(LedgerRecords.decode(ledgerId, record), new LongVersion(stat.getVersion()));
+        } catch (KeeperException.NoNodeException _) {
+            throw new BKException.BKNoSuchLedgerExistsOnMetadataServerException();
+        }
+    }
+
+    private static Index list(ZooKeeper zooKeeper, int node) throws KeeperException, InterruptedException {
+        Stat stat = new Stat();
+        Set<Long> ledgers = new HashSet<>();
+        List<CheckRequest> requests = new ArrayList<>();
+        for (String name : zooKeeper.getChildren(indexPath(node), false, stat)) {
+            int dot = name.indexOf('.');
+            if (dot < 0) {
+                ledgers.add(Long.parseLong(name));
+            } else {
+                requests.add(new CheckRequest(Long.parseLong(name, 0, dot, 10), indexPath(node) + "/" + name));
+            }
+        }
+        return new Index(stat.getPzxid(), ledgers, requests);
+    }
+
+    /** A leader that has been deposed still answers {@code sync}, so what must not be stale follows a transaction. */
+    private static void awaitQuorum(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        zooKeeper.setData(RECORDS, new byte[0], ANY_VERSION);
+    }
+
+    private static List<Op> indexNewHolders(LedgerMetadata before, LedgerMetadata annotated) {
+        Set<Integer> added = LedgerRecords.holders(annotated);
+        added.removeAll(LedgerRecords.holders(before));
+        return added.stream()
+                .map(node -> createOp(indexPath(node, before.getLedgerId()), new byte[0]))
+                .toList();
+    }
+
+    private static Op createOp(String path, byte[] data) {
+        return Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+    }
+
+    private static int numberOf(Version version) {
+        return Math.toIntExact(((LongVersion) version).getLongVersion());
+    }
+
+    private static String recordPath(long ledgerId) {
+        return RECORDS + "/" + ledgerId;
+    }
+
+    private static String indexPath(int node) {
+        return NODES + "/" + node;
+    }
+
+    private static String indexPath(int node, long ledgerId) {
+        return indexPath(node) + "/" + ledgerId;
+    }
+}

@@ -1,0 +1,184 @@
+package dev.windlass.cluster.ledgers;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.Port;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.conf.AbstractConfiguration;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.discover.RegistrationClient;
+import org.apache.bookkeeper.meta.LayoutManager;
+import org.apache.bookkeeper.meta.LedgerAuditorManager;
+import org.apache.bookkeeper.meta.LedgerIdGenerator;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.meta.LedgerManagerFactory;
+import org.apache.bookkeeper.meta.LedgerUnderreplicationManager;
+import org.apache.bookkeeper.meta.MetadataClientDriver;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.GenericCallback;
+import org.apache.bookkeeper.stats.StatsLogger;
+import org.apache.bookkeeper.versioning.LongVersion;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/**
+ * Plugs the {@link Catalog} and the fixed list of nodes into BookKeeper's client, which creates it by reflection.
+ * Bookies do not register, so nothing here depends on a ZooKeeper session, and no node watches another.
+ */
+final class CatalogDriver implements MetadataClientDriver {
+    static final String SCHEME = "windlass";
+
+    @SuppressWarnings("NullAway.Init") // The client calls initialize first.
+    private ClientConfiguration settings;
+
+    @Override
+    public MetadataClientDriver initialize(
+            ClientConfiguration settings, ScheduledExecutorService scheduler, StatsLogger stats, Optional<Object> ctx) {
+        this.settings = settings;
+        return this;
+    }
+
+    @Override
+    public String getScheme() {
+        return SCHEME;
+    }
+
+    @Override
+    public RegistrationClient getRegistrationClient() {
+        return new FixedBookies(ClientSettings.attached(settings, Peers.class).config());
+    }
+
+    @Override
+    public LedgerManagerFactory getLedgerManagerFactory() {
+        return new Managers(ClientSettings.attached(settings, Catalog.class));
+    }
+
+    @Override
+    public LayoutManager getLayoutManager() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void setSessionStateListener(SessionStateListener listener) {}
+
+    @Override
+    public void close() {}
+
+    private record FixedBookies(NodeConfig config) implements RegistrationClient {
+        @Override
+        public CompletableFuture<Versioned<BookieServiceInfo>> getBookieServiceInfo(BookieId bookie) {
+            NodeAddress node = config.nodes().get(Peers.nodeOf(bookie));
+            BookieServiceInfo.Endpoint endpoint = new BookieServiceInfo.Endpoint(
+                    "bookie", node.port(Port.BOOKIE), node.host(), "bookie-rpc", List.of(), List.of());
+            return unchanging(new BookieServiceInfo(Map.of(), List.of(endpoint)));
+        }
+
+        @Override
+        public CompletableFuture<Versioned<Set<BookieId>>> getAllBookies() {
+            return unchanging(IntStream.range(0, config.nodes().size())
+                    .mapToObj(Peers::bookieOf)
+                    .collect(Collectors.toSet()));
+        }
+
+        @Override
+        public CompletableFuture<Versioned<Set<BookieId>>> getWritableBookies() {
+            return getAllBookies();
+        }
+
+        @Override
+        public CompletableFuture<Versioned<Set<BookieId>>> getReadOnlyBookies() {
+            return unchanging(Set.of());
+        }
+
+        @Override
+        public CompletableFuture<Void> watchWritableBookies(RegistrationListener listener) {
+            return getWritableBookies().thenAccept(listener::onBookiesChanged);
+        }
+
+        @Override
+        public CompletableFuture<Void> watchReadOnlyBookies(RegistrationListener listener) {
+            return getReadOnlyBookies().thenAccept(listener::onBookiesChanged);
+        }
+
+        @Override
+        public void unwatchWritableBookies(RegistrationListener listener) {}
+
+        @Override
+        public void unwatchReadOnlyBookies(RegistrationListener listener) {}
+
+        @Override
+        public void close() {}
+
+        private static <T> CompletableFuture<Versioned<T>> unchanging(T value) {
+            return completedFuture(new Versioned<>(value, new LongVersion(0)));
+        }
+    }
+
+    /** Random ids cost no write to ZooKeeper, and never meet an old disk's entries under the same id. */
+    private record RandomIds(SecureRandom random) implements LedgerIdGenerator {
+        @Override
+        public void generateLedgerId(GenericCallback<Long> callback) {
+            callback.operationComplete(BKException.Code.OK, random.nextLong(Entries.FIRST_LEDGER_ID, Long.MAX_VALUE));
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private record Managers(Catalog catalog) implements LedgerManagerFactory {
+        @Override
+        public LedgerIdGenerator newLedgerIdGenerator() {
+            return new RandomIds(new SecureRandom());
+        }
+
+        @Override
+        public LedgerManager newLedgerManager() {
+            return new CatalogLedgerManager(catalog);
+        }
+
+        @Override
+        public int getCurrentVersion() {
+            return 1;
+        }
+
+        @Override
+        @SuppressWarnings("rawtypes") // As the interface declares it.
+        public LedgerManagerFactory initialize(AbstractConfiguration settings, LayoutManager layout, int version) {
+            return this;
+        }
+
+        @Override
+        public LedgerUnderreplicationManager newLedgerUnderreplicationManager() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public LedgerAuditorManager newLedgerAuditorManager() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void format(AbstractConfiguration<?> settings, LayoutManager layout) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean validateAndNukeExistingCluster(AbstractConfiguration<?> settings, LayoutManager layout) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,93 @@
+package dev.windlass.cluster.ledgers;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.util.ReferenceCounted;
+import java.security.GeneralSecurityException;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.api.DigestType;
+import org.apache.bookkeeper.client.api.LedgerEntry;
+import org.apache.bookkeeper.proto.checksum.DigestManager;
+
+/**
+ * The form of a ledger's entries. Each starts with its ledger's id and its own, and has a checksum. The first is a
+ * header that the engine never sees: writing it shows that the bookies can take copies, and its absence shows a loss.
+ */
+final class Entries {
+    static final DigestType CHECKSUM = DigestType.CRC32C;
+
+    /** BookKeeper's entry id for the engine's entry 0. */
+    static final int FIRST_ENTRY_ID = 1;
+
+    /** A ledger that is in no catalog, to which anyone may write to see whether a bookie answers. */
+    static final long PROBE_LEDGER_ID = 1;
+
+    static final long FIRST_LEDGER_ID = PROBE_LEDGER_ID + 1;
+
+    /** An entry's bytes, and the total size of the ledger up to its end, which BookKeeper stores with it. */
+    record Entry(long id, long ledgerBytes, byte[] data) {
+        static Entry copyOf(LedgerEntry entry) {
+            return new Entry(entry.getEntryId(), entry.getLength(), ByteBufUtil.getBytes(entry.getEntryBuffer()));
+        }
+    }
+
+    private Entries() {}
+
+    /** Ledgers have no password. This is the key that BookKeeper derives from an empty one. */
+    static byte[] key() {
+        try {
+            return DigestManager.generateMasterKey(new byte[0]);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static long ledgerIdOf(ByteBuf stored) {
+        return stored.getLong(stored.readerIndex());
+    }
+
+    static long entryIdOf(ByteBuf stored) {
+        return stored.getLong(stored.readerIndex() + Long.BYTES);
+    }
+
+    /** Tells whether an entry, as a bookie stores it, matches its checksum. */
+    static boolean isIntact(ByteBuf stored) {
+        if (stored.readableBytes() < DigestManager.METADATA_LENGTH) {
+            return false;
+        }
+        try {
+            checksums(ledgerIdOf(stored)).verifyDigestAndReturnData(entryIdOf(stored), stored.slice());
+            return true;
+        } catch (BKException.BKDigestMatchException _) {
+            return false;
+        }
+    }
+
+    /** Returns the request that adds an entry to a bookie. All entries before it must be confirmed. */
+    static ReferenceCounted addRequest(long ledgerId, Entry entry, int flags) {
+        return checksums(ledgerId)
+                .computeDigestAndPackageForSending(
+                        entry.id(),
+                        entry.id() - 1,
+                        entry.ledgerBytes(),
+                        Unpooled.wrappedBuffer(entry.data()),
+                        key(),
+                        flags);
+    }
+
+    private static DigestManager checksums(long ledgerId) {
+        try {
+            return DigestManager.instantiate(
+                    ledgerId,
+                    new byte[0],
+                    BookKeeper.DigestType.toProtoDigestType(BookKeeper.DigestType.fromApiDigestType(CHECKSUM)),
+                    ByteBufAllocator.DEFAULT,
+                    true);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

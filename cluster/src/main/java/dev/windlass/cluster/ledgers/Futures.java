@@ -1,0 +1,44 @@
+package dev.windlass.cluster.ledgers;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.bookkeeper.client.BKException;
+
+/** Waiting for the client's futures, on the store's own threads. */
+final class Futures {
+    /** Each operation has a shorter limit of its own. This one keeps a lost callback from ending all repair. */
+    private static final int MAX_WAIT_SECONDS = 30;
+
+    private Futures() {}
+
+    static <T> T await(CompletableFuture<T> future) throws IOException, InterruptedException {
+        try {
+            return future.get(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        } catch (TimeoutException e) {
+            throw new IOException(e);
+        }
+    }
+
+    /** Waits for an operation on one ledger, and returns nothing if the ledger has been deleted. */
+    static <T> Optional<T> awaitUnlessDeleted(CompletableFuture<T> future) throws IOException, InterruptedException {
+        try {
+            return Optional.of(await(future));
+        } catch (IOException e) {
+            if (isDeletedLedger(e)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    /** Tells whether a failure means that the catalog has no such ledger. */
+    static boolean isDeletedLedger(Throwable failure) {
+        return BKException.getExceptionCode(failure) == BKException.Code.NoSuchLedgerExistsOnMetadataServerException;
+    }
+}

@@ -1,0 +1,159 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.ledgers.Entries.Entry;
+import io.netty.util.ReferenceCounted;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.api.LedgerEntries;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.bookkeeper.client.api.WriteFlag;
+import org.apache.bookkeeper.client.api.WriteHandle;
+import org.apache.bookkeeper.proto.BookieClientImpl;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.PerChannelBookieClientPool;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/** BookKeeper's client, narrowed to what the store does with it. */
+final class LedgerClient implements AutoCloseable {
+    private static final int BATCH_ENTRIES = 4_096;
+    private static final int BATCH_BYTES = 4 << 20;
+
+    private final int copies;
+    private final Catalog catalog;
+    private final BookKeeper bookKeeper;
+    private final BookieClientImpl bookies;
+    private final StallWatch stallWatch;
+
+    LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
+        copies = peers.copies();
+        this.catalog = catalog;
+        try {
+            bookKeeper = new BookKeeper(ClientSettings.of(peers, catalog));
+        } catch (BKException e) {
+            throw new IOException("Cannot start the ledger client", e);
+        }
+        bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
+        stallWatch = new StallWatch(peers, this::probe, this::disconnect);
+        stallWatch.start(bookKeeper.getClientCtx().getScheduler());
+    }
+
+    StallWatch stallWatch() {
+        return stallWatch;
+    }
+
+    CompletableFuture<WriteHandle> create() {
+        return bookKeeper
+                .newCreateLedgerOp()
+                .withEnsembleSize(copies)
+                .withWriteQuorumSize(copies)
+                .withAckQuorumSize(copies)
+                .withDigestType(Entries.CHECKSUM)
+                .withPassword(new byte[0])
+                .execute();
+    }
+
+    /** Opens a ledger, sealing it first if asked. Such a handle holds nothing that needs closing. */
+    CompletableFuture<ReadHandle> open(long ledgerId, boolean seal) {
+        return bookKeeper
+                .newOpenLedgerOp()
+                .withLedgerId(ledgerId)
+                .withRecovery(seal)
+                .withDigestType(Entries.CHECKSUM)
+                .withPassword(new byte[0])
+                .execute();
+    }
+
+    /** Returns a ledger's record, having sealed it if that is the only way to learn what a node should hold of it. */
+    Versioned<LedgerMetadata> settleFor(int node, long ledgerId) throws IOException, InterruptedException {
+        Versioned<LedgerMetadata> record = Futures.await(catalog.read(ledgerId));
+        if (!LedgerRecords.holdsOpenEnd(record.getValue(), node)) {
+            return record;
+        }
+        Futures.await(open(ledgerId, true));
+        return Futures.await(catalog.read(ledgerId));
+    }
+
+    /** Reads at least one of the entries from {@code first} up to {@code end}, which must all be confirmed. */
+    CompletableFuture<List<Entry>> readSome(ReadHandle ledger, long first, long end) {
+        // One bookie answers the whole batch, and only entries of the same fragment are known to be on it.
+        Long nextFragment = ledger.getLedgerMetadata().getAllEnsembles().higherKey(first);
+        long count = Math.min(nextFragment == null ? end : Math.min(end, nextFragment), first + BATCH_ENTRIES) - first;
+        return ledger.batchReadUnconfirmedAsync(first, (int) count, BATCH_BYTES).thenApply(LedgerClient::copyAndFree);
+    }
+
+    /** Copies confirmed entries, from {@code first} up to {@code end}, to one bookie. It waits until they are synced. */
+    void copy(long ledgerId, long first, long end, int toNode) throws IOException, InterruptedException {
+        ReadHandle ledger = Futures.await(open(ledgerId, false));
+        long next = first;
+        while (next < end) {
+            List<Entry> batch = Futures.await(readSome(ledger, next, end));
+            Futures.await(CompletableFuture.allOf(
+                    batch.stream().map(entry -> store(toNode, ledgerId, entry)).toArray(CompletableFuture<?>[]::new)));
+            next += batch.size();
+        }
+    }
+
+    /** Stores an entry on one bookie, even if the ledger is sealed. */
+    private CompletableFuture<Void> store(int node, long ledgerId, Entry entry) {
+        CompletableFuture<Void> stored = new CompletableFuture<>();
+        ReferenceCounted request = Entries.addRequest(ledgerId, entry, BookieProtocol.FLAG_RECOVERY_ADD);
+        try {
+            bookies.addEntry(
+                    Peers.bookieOf(node),
+                    ledgerId,
+                    Entries.key(),
+                    entry.id(),
+                    request,
+                    (code, _, _, _, _) -> {
+                        if (code == BKException.Code.OK) {
+                            stored.complete(null);
+                        } else {
+                            stored.completeExceptionally(BKException.create(code));
+                        }
+                    },
+                    null,
+                    BookieProtocol.FLAG_RECOVERY_ADD,
+                    false,
+                    WriteFlag.NONE);
+        } finally {
+            request.release();
+        }
+        return stored;
+    }
+
+    @Override
+    public void close() {
+        try {
+            bookKeeper.close();
+        } catch (BKException e) {
+            throw new IllegalStateException("Cannot close the ledger client", e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private CompletableFuture<Void> probe(int node) {
+        return store(node, Entries.PROBE_LEDGER_ID, new Entry(0, 0, new byte[0]));
+    }
+
+    /** Fails every request that waits for a bookie, so that their writers move to another. */
+    private void disconnect(int node) {
+        PerChannelBookieClientPool connection = bookies.lookupClient(Peers.bookieOf(node));
+        if (connection != null) {
+            connection.disconnect(false);
+        }
+    }
+
+    private static List<Entry> copyAndFree(LedgerEntries batch) {
+        try (batch) {
+            List<Entry> entries = new ArrayList<>();
+            batch.forEach(entry -> entries.add(Entry.copyOf(entry)));
+            return entries;
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.windlass.cluster.ledgers;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.windlass.cluster.ledgers.Entries.Entry;
+import dev.windlass.engine.platform.Ledgers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.api.ReadHandle;
+
+/** Reads the confirmed entries of one ledger. */
+class LedgerReader implements Ledgers.Reader {
+    private final LedgerClient client;
+    private final ReadHandle original;
+
+    /** Replaced when a read fails, since the ledger's copies may have moved. */
+    private volatile ReadHandle latest;
+
+    LedgerReader(LedgerClient client, ReadHandle handle) {
+        this.client = client;
+        original = handle;
+        latest = handle;
+    }
+
+    static CompletableFuture<Ledgers.Reader> seal(LedgerClient client, long ledgerId) {
+        return client.open(ledgerId, true)
+                .thenCompose(handle -> handle.getLastAddConfirmed() < 0
+                        ? failedFuture(new IOException("Ledger " + ledgerId + " has lost its entries"))
+                        : completedFuture(new LedgerReader(client, handle)));
+    }
+
+    @Override
+    public long id() {
+        return original.getId();
+    }
+
+    @Override
+    public int size() {
+        return Math.toIntExact(original.getLastAddConfirmed() + 1 - Entries.FIRST_ENTRY_ID);
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> read(int from, int to) {
+        if (from < 0 || from > to || to > size()) {
+            return failedFuture(new IndexOutOfBoundsException(
+                    "Entries %d to %d are not among the %d of ledger %d".formatted(from, to, size(), id())));
+        }
+        return readRest(new ArrayList<>(to - from), from + (long) Entries.FIRST_ENTRY_ID, to - from);
+    }
+
+    @Override
+    public void close() {}
+
+    private CompletableFuture<List<byte[]>> readRest(List<byte[]> entries, long firstId, int count) {
+        if (entries.size() == count) {
+            return completedFuture(entries);
+        }
+        return readSome(firstId + entries.size(), firstId + count).thenCompose(batch -> {
+            batch.forEach(entry -> entries.add(entry.data()));
+            return readRest(entries, firstId, count);
+        });
+    }
+
+    private CompletableFuture<List<Entry>> readSome(long first, long end) {
+        return client.readSome(latest, first, end)
+                .exceptionallyCompose(_ -> client.open(id(), false).thenCompose(reopened -> {
+                    latest = reopened;
+                    return client.readSome(reopened, first, end);
+                }));
+    }
+}

@@ -1,0 +1,116 @@
+package dev.windlass.cluster.ledgers;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.meta.LedgerMetadataSerDe;
+import org.apache.bookkeeper.net.BookieId;
+
+/** What the catalog stores about one ledger: BookKeeper's metadata, with two notes of ours in it. */
+final class LedgerRecords {
+    /** Every node that has ever had a copy, so that all of them learn of the ledger's deletion. */
+    private static final String HOLDERS = "holders";
+
+    /** Present once somebody other than the writer has begun to seal the ledger. */
+    private static final String RECOVERING = "recovering";
+
+    private static final Pattern COMMA = Pattern.compile(",");
+    private static final LedgerMetadataSerDe FORMAT = new LedgerMetadataSerDe();
+
+    /** A run of entries, from {@code first} up to but not including {@code end}, that the same nodes hold. */
+    record Fragment(long first, long end, List<Integer> nodes) {}
+
+    private LedgerRecords() {}
+
+    /**
+     * Stores an ack quorum one below the number of copies. The writer keeps the full quorum with which it was created,
+     * but whoever seals the ledger reads this one, and so wants two bookies to deny an entry before it ends the ledger
+     * there. One disk that has forgotten entries is then outvoted.
+     */
+    static byte[] encode(LedgerMetadata metadata) throws IOException {
+        int ackQuorum = Math.max(1, metadata.getWriteQuorumSize() - 1);
+        return FORMAT.serialize(LedgerMetadataBuilder.from(metadata)
+                .withAckQuorumSize(ackQuorum)
+                .build());
+    }
+
+    static LedgerMetadata decode(long ledgerId, byte[] bytes) throws IOException {
+        return FORMAT.parseConfig(bytes, ledgerId, Optional.empty());
+    }
+
+    /** Brings our notes up to date with the rest of the metadata. */
+    static LedgerMetadata annotated(LedgerMetadata metadata) {
+        Set<Integer> holders = holders(metadata);
+        metadata.getAllEnsembles().values().forEach(ensemble -> holders.addAll(Peers.nodesOf(ensemble)));
+        Map<String, byte[]> notes = new HashMap<>(metadata.getCustomMetadata());
+        notes.put(
+                HOLDERS,
+                holders.stream()
+                        .map(String::valueOf)
+                        .collect(Collectors.joining(","))
+                        .getBytes(US_ASCII));
+        if (metadata.getState() == LedgerMetadata.State.IN_RECOVERY) {
+            notes.put(RECOVERING, new byte[0]);
+        } else {
+            notes.remove(RECOVERING);
+        }
+        return LedgerMetadataBuilder.from(metadata).withCustomMetadata(notes).build();
+    }
+
+    /** Returns the holders as of the last {@link #annotated}. */
+    static Set<Integer> holders(LedgerMetadata metadata) {
+        Set<Integer> holders = new TreeSet<>();
+        byte[] note = metadata.getCustomMetadata().get(HOLDERS);
+        if (note != null) {
+            COMMA.splitAsStream(new String(note, US_ASCII))
+                    .map(Integer::valueOf)
+                    .forEach(holders::add);
+        }
+        return holders;
+    }
+
+    /** Tells whether this metadata, not yet annotated, ends a recovery. That writes the last entries only twice. */
+    static boolean endsRecovery(LedgerMetadata metadata) {
+        return metadata.isClosed() && metadata.getCustomMetadata().containsKey(RECOVERING);
+    }
+
+    /** Tells whether a node should hold entries at the end of a ledger whose end is not known yet. */
+    static boolean holdsOpenEnd(LedgerMetadata metadata, int node) {
+        return !metadata.isClosed()
+                && metadata.getAllEnsembles().lastEntry().getValue().contains(Peers.bookieOf(node));
+    }
+
+    /** Returns the fragments that a node should hold, except for one that is still being written. */
+    static List<Fragment> finishedFragments(LedgerMetadata metadata, int node) {
+        List<Fragment> fragments = new ArrayList<>();
+        BookieId bookie = Peers.bookieOf(node);
+        metadata.getAllEnsembles().forEach((first, ensemble) -> {
+            Long next = metadata.getAllEnsembles().higherKey(first);
+            if (ensemble.contains(bookie) && (next != null || metadata.isClosed())) {
+                long end = next != null ? next : metadata.getLastEntryId() + 1;
+                fragments.add(new Fragment(first, end, Peers.nodesOf(ensemble)));
+            }
+        });
+        return fragments;
+    }
+
+    static LedgerMetadata withCopyMoved(LedgerMetadata metadata, Fragment fragment, int from, int to) {
+        List<BookieId> ensemble = fragment.nodes().stream()
+                .map(node -> Peers.bookieOf(node == from ? to : node))
+                .toList();
+        return LedgerMetadataBuilder.from(metadata)
+                .replaceEnsembleEntry(fragment.first(), ensemble)
+                .build();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.windlass.cluster.ledgers;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.windlass.engine.platform.Ledgers;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.bookkeeper.client.api.WriteHandle;
+
+/** Appends to one ledger. BookKeeper confirms entries in order, and closes the ledger at the first failure. */
+final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWatch.Watched {
+    private static final byte[] HEADER = {'W', 'L', 1};
+
+    private final StallWatch stallWatch;
+    private final WriteHandle handle;
+    private final AtomicLong started = new AtomicLong();
+    private final AtomicLong finished = new AtomicLong();
+    private volatile boolean closed;
+
+    private LedgerWriter(LedgerClient client, WriteHandle handle) {
+        super(client, handle);
+        this.stallWatch = client.stallWatch();
+        this.handle = handle;
+    }
+
+    static CompletableFuture<Ledgers.Writer> create(LedgerClient client, Catalog catalog) {
+        return client.create().thenCompose(handle -> {
+            LedgerWriter writer = new LedgerWriter(client, handle);
+            writer.stallWatch.watch(writer);
+            return writer.append(HEADER).<Ledgers.Writer>thenApply(_ -> writer).exceptionallyCompose(failure -> {
+                writer.close();
+                return catalog.delete(writer.id())
+                        .handle((_, _) -> failure)
+                        .thenCompose(CompletableFuture::failedFuture);
+            });
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> append(byte[] entry) {
+        if (entry.length > Ledgers.MAX_ENTRY_BYTES) {
+            // Later appends must fail too, or the ledger would have a gap that its writer does not expect.
+            close();
+            return failedFuture(new IllegalArgumentException(
+                    "An entry may have " + Ledgers.MAX_ENTRY_BYTES + " bytes, not " + entry.length));
+        }
+        if (closed) {
+            return failedFuture(new IllegalStateException("Ledger " + id() + " is closed"));
+        }
+        started.incrementAndGet();
+        return handle.appendAsync(entry)
+                .whenComplete((_, failure) -> {
+                    finished.incrementAndGet();
+                    if (failure != null) {
+                        close();
+                    }
+                })
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // If closing fails, whoever reads the ledger seals it.
+    public void close() {
+        closed = true;
+        stallWatch.forget(this);
+        handle.closeAsync();
+    }
+
+    @Override
+    public long appendsStarted() {
+        return started.get();
+    }
+
+    @Override
+    public long appendsFinished() {
+        return finished.get();
+    }
+
+    @Override
+    public List<Integer> nodes() {
+        return Peers.nodesOf(
+                handle.getLedgerMetadata().getAllEnsembles().lastEntry().getValue());
+    }
+}

@@ -1,0 +1,130 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.NodeConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.bookkeeper.net.BookieId;
+
+/** What this node believes about the bookies of the cluster, and so where new copies should go. */
+final class Peers {
+    private static final int COPIES = 3;
+    private static final String BOOKIE_PREFIX = "node-";
+
+    /** A bookie that has just failed is no candidate at all, so that a writer with nowhere to go fails at once. */
+    private static final Duration BARRED_FOR = Duration.ofMillis(500);
+
+    private static final Duration SUSPECT_FOR = Duration.ofSeconds(10);
+
+    private final NodeConfig config;
+    private final Duration giveUpAfter;
+    private final LongSupplier clockNanos;
+    private final Map<Integer, Long> avoidedSinceNanos = new HashMap<>();
+    private final Map<Integer, Long> failedAtNanos = new HashMap<>();
+
+    Peers(NodeConfig config, Duration giveUpAfter, LongSupplier clockNanos) {
+        this.config = config;
+        this.giveUpAfter = giveUpAfter;
+        this.clockNanos = clockNanos;
+    }
+
+    /** A bookie is named for its node, so that stored ledgers outlive a change of address. */
+    static BookieId bookieOf(int node) {
+        return BookieId.parse(BOOKIE_PREFIX + node);
+    }
+
+    static int nodeOf(BookieId bookie) {
+        String name = bookie.getId();
+        return Integer.parseInt(name, BOOKIE_PREFIX.length(), name.length(), 10);
+    }
+
+    static List<Integer> nodesOf(Collection<BookieId> bookies) {
+        return bookies.stream().map(Peers::nodeOf).toList();
+    }
+
+    NodeConfig config() {
+        return config;
+    }
+
+    int self() {
+        return config.id();
+    }
+
+    int copies() {
+        return Math.min(COPIES, config.nodes().size());
+    }
+
+    synchronized void avoid(Set<Integer> nodes) {
+        avoidedSinceNanos.keySet().retainAll(nodes);
+        for (int node : nodes) {
+            if (node != self()) {
+                avoidedSinceNanos.putIfAbsent(node, clockNanos.getAsLong());
+            }
+        }
+    }
+
+    /** Notes that a bookie has refused an entry, or has not answered. */
+    synchronized void failed(int node) {
+        failedAtNanos.put(node, clockNanos.getAsLong());
+    }
+
+    synchronized boolean isAvoided(int node) {
+        return avoidedSinceNanos.containsKey(node);
+    }
+
+    synchronized boolean isHealthy(int node) {
+        return !isAvoided(node) && !failedWithin(node, SUSPECT_FOR);
+    }
+
+    /** Tells whether healthy bookies could take every copy of a ledger without this one. */
+    synchronized boolean canSpare(int node) {
+        return allNodes().filter(other -> other != node && isHealthy(other)).count() >= copies();
+    }
+
+    /** Returns the nodes that have been down for so long that their copies should be made again elsewhere. */
+    synchronized Set<Integer> lost() {
+        long now = clockNanos.getAsLong();
+        return avoidedSinceNanos.entrySet().stream()
+                .filter(avoided -> now - avoided.getValue() >= giveUpAfter.toNanos())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Chooses a node for one more copy, at random among the best, beside the nodes that hold the other copies. */
+    synchronized Optional<Integer> choose(Collection<Integer> holders, Collection<Integer> excluded) {
+        Set<String> usedHosts = holders.stream().map(this::hostOf).collect(Collectors.toSet());
+        List<Integer> candidates = allNodes()
+                .filter(node -> !holders.contains(node) && !excluded.contains(node))
+                .filter(node -> !failedWithin(node, BARRED_FOR))
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(candidates);
+        return candidates.stream()
+                .min(Comparator.comparing(this::isAvoided)
+                        .thenComparing(node -> usedHosts.contains(hostOf(node)))
+                        .thenComparing(node -> failedWithin(node, SUSPECT_FOR)));
+    }
+
+    private IntStream allNodes() {
+        return IntStream.range(0, config.nodes().size());
+    }
+
+    private String hostOf(int node) {
+        return config.nodes().get(node).host();
+    }
+
+    private boolean failedWithin(int node, Duration span) {
+        Long failedAt = failedAtNanos.get(node);
+        return failedAt != null && clockNanos.getAsLong() - failedAt < span.toNanos();
+    }
+}

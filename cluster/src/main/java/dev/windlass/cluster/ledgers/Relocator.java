@@ -1,0 +1,97 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/**
+ * Makes the copies of a node that stays away again on other nodes.
+ *
+ * <p>Each node looks only at the ledgers that it shares with the lost one, and the first surviving holder of a fragment
+ * moves it. So the work spreads over the cluster with no leader and no locks. If two nodes both move a fragment, the
+ * record's version lets one of them win.
+ */
+final class Relocator {
+    private final Peers peers;
+    private final Catalog catalog;
+    private final LedgerClient client;
+    private final DueLedgers due = new DueLedgers();
+    private final Map<Integer, Catalog.Index> indexesOfLost = new HashMap<>();
+    private final Set<Long> seen = new HashSet<>();
+
+    Relocator(Peers peers, Catalog catalog, LedgerClient client) {
+        this.peers = peers;
+        this.catalog = catalog;
+        this.client = client;
+    }
+
+    boolean isBusy() {
+        return !due.isEmpty();
+    }
+
+    void round(Set<Long> heldHere, BooleanSupplier stop) throws IOException, InterruptedException {
+        Set<Integer> lost = peers.lost();
+        if (!lost.equals(indexesOfLost.keySet())) {
+            // Another node's turn may now be this one's.
+            seen.clear();
+            indexesOfLost.keySet().retainAll(lost);
+        }
+        seen.retainAll(heldHere);
+        for (int node : lost) {
+            // Nothing new is placed on a lost node, so its index is read once.
+            if (!indexesOfLost.containsKey(node)) {
+                indexesOfLost.put(node, Futures.await(catalog.currentIndex(node)));
+            }
+        }
+        for (Catalog.Index index : indexesOfLost.values()) {
+            index.ledgers().stream()
+                    .filter(heldHere::contains)
+                    .filter(seen::add)
+                    .forEach(due::add);
+        }
+        due.workOff(ledgerId -> relocate(ledgerId, lost), stop);
+    }
+
+    private void relocate(long ledgerId, Set<Integer> lost) throws IOException, InterruptedException {
+        for (int node : lost) {
+            if (indexesOfLost.getOrDefault(node, Catalog.Index.UNREAD).ledgers().contains(ledgerId)) {
+                relocate(ledgerId, node, lost);
+            }
+        }
+    }
+
+    private void relocate(long ledgerId, int from, Set<Integer> lost) throws IOException, InterruptedException {
+        if (!peers.canSpare(from)) {
+            throw new IOException("too few nodes are healthy to replace node " + from);
+        }
+        Versioned<LedgerMetadata> record = client.settleFor(from, ledgerId);
+        for (Fragment fragment : LedgerRecords.finishedFragments(record.getValue(), from)) {
+            Optional<Integer> mover = fragment.nodes().stream()
+                    .filter(node -> !lost.contains(node))
+                    .findFirst();
+            if (mover.equals(Optional.of(peers.self()))) {
+                int to = copyElsewhere(ledgerId, fragment, from, lost);
+                LedgerMetadata moved = LedgerRecords.withCopyMoved(record.getValue(), fragment, from, to);
+                // The new holder checks its copy, in case it lost its disk before its index listed the ledger.
+                record = Futures.await(catalog.update(moved, record.getVersion(), Set.of(to)));
+            }
+        }
+    }
+
+    private int copyElsewhere(long ledgerId, Fragment fragment, int from, Set<Integer> lost)
+            throws IOException, InterruptedException {
+        List<Integer> others =
+                fragment.nodes().stream().filter(node -> node != from).toList();
+        int to = peers.choose(others, lost).orElseThrow(() -> new IOException("no node can take another copy"));
+        client.copy(ledgerId, fragment.first(), fragment.end(), to);
+        return to;
+    }
+}

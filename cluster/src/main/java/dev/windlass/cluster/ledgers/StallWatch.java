@@ -1,0 +1,107 @@
+package dev.windlass.cluster.ledgers;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+
+/**
+ * Moves writers off a bookie that has gone silent, within about a second.
+ *
+ * <p>A short time-out would do the same, but when every disk is slow it would fail every append. So the bookies of a
+ * stalled writer are probed, and a silent one is dropped only while a healthy one can take its place. Time is counted
+ * in ticks, so that a pause of this process is not blamed on the others.
+ */
+final class StallWatch {
+    private static final int TICK_MILLIS = 100;
+    private static final int PROBE_AFTER_TICKS = 2;
+    private static final int DROP_AFTER_TICKS = 8;
+    private static final int DROP_UNHEALTHY_AFTER_TICKS = 2;
+
+    /** If more bookies than this seem silent at once, the cause is likely here, and moving would add to the load. */
+    private static final int MAX_RECENT_DROPS = 2;
+
+    private static final int RECENT_TICKS = 100;
+
+    /** A writer. */
+    interface Watched {
+        long appendsStarted();
+
+        long appendsFinished();
+
+        /** Returns the nodes to which it writes now. */
+        List<Integer> nodes();
+    }
+
+    /** A writer had {@code appendsFinished} at {@code tick}, and has been waiting for the next one since. */
+    private record Progress(long appendsFinished, long tick) {}
+
+    private record Probe(CompletableFuture<Void> answer, long tick) {}
+
+    private final Peers peers;
+    private final IntFunction<CompletableFuture<Void>> sendProbe;
+    private final IntConsumer disconnect;
+    private final Map<Watched, Progress> writers = new ConcurrentHashMap<>();
+    private final Map<Integer, Probe> probes = new HashMap<>();
+    private final Map<Integer, Long> droppedAtTick = new HashMap<>();
+    private long now;
+
+    StallWatch(Peers peers, IntFunction<CompletableFuture<Void>> sendProbe, IntConsumer disconnect) {
+        this.peers = peers;
+        this.sendProbe = sendProbe;
+        this.disconnect = disconnect;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the scheduler does.
+    void start(ScheduledExecutorService scheduler) {
+        scheduler.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    void watch(Watched writer) {
+        writers.put(writer, new Progress(-1, 0));
+    }
+
+    void forget(Watched writer) {
+        writers.remove(writer);
+    }
+
+    void tick() {
+        now++;
+        probes.values().removeIf(probe -> probe.answer().isDone());
+        droppedAtTick.values().removeIf(tick -> now - tick > RECENT_TICKS);
+        probes.entrySet()
+                .removeIf(probe ->
+                        dropIfSilent(probe.getKey(), now - probe.getValue().tick()));
+        writers.forEach(this::probeIfStalled);
+    }
+
+    private void probeIfStalled(Watched writer, Progress last) {
+        long finished = writer.appendsFinished();
+        if (finished != last.appendsFinished() || finished == writer.appendsStarted()) {
+            writers.replace(writer, new Progress(finished, now));
+        } else if (now - last.tick() >= PROBE_AFTER_TICKS) {
+            writer.nodes().forEach(node -> probes.computeIfAbsent(node, _ -> new Probe(sendProbe.apply(node), now)));
+        }
+    }
+
+    private boolean dropIfSilent(int node, long silentTicks) {
+        boolean healthy = peers.isHealthy(node);
+        boolean silent = healthy
+                ? silentTicks >= DROP_AFTER_TICKS && droppedAtTick.size() < MAX_RECENT_DROPS
+                : silentTicks >= DROP_UNHEALTHY_AFTER_TICKS;
+        if (!silent || !peers.canSpare(node)) {
+            return false;
+        }
+        if (healthy) {
+            droppedAtTick.put(node, now);
+        }
+        peers.failed(node);
+        disconnect.accept(node);
+        return true;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.NativeLibraryLoader;
+
+/**
+ * The files of this node's bookie.
+ *
+ * <pre>
+ * cluster-NAME   an empty file, named for the cluster whose catalog describes the store
+ * store-1/       BookKeeper's journal, entry logs and index; the number is the format's version
+ * damaged/       a store that would not start, kept until its copies have been made again
+ * </pre>
+ */
+final class StoreDirectory {
+    private static final String CLUSTER_PREFIX = "cluster-";
+    private static final String STORE_PREFIX = "store-";
+    private static final String STORE = STORE_PREFIX + 1;
+
+    private final Path root;
+
+    /** Refuses another cluster's store, since the bookie would delete every ledger that the catalog does not know. */
+    StoreDirectory(Path root, String cluster) throws IOException {
+        this.root = root;
+        DurableFiles.createDirectories(root);
+        Path stamp = root.resolve(CLUSTER_PREFIX + cluster);
+        for (Path file : DurableFiles.list(root)) {
+            String name = file.getFileName().toString();
+            if (name.startsWith(CLUSTER_PREFIX) && !file.equals(stamp)) {
+                throw new IOException("The ledgers in " + root
+                        + " are not in this cluster's catalog. Either they are another cluster's, or the voters have"
+                        + " lost their metadata. Restore that, or remove the directory to start without them.");
+            }
+            if (name.startsWith(STORE_PREFIX) && !name.equals(STORE)) {
+                throw new IOException(file + " was written by a newer version of Windlass");
+            }
+        }
+        if (Files.notExists(stamp)) {
+            Files.createFile(stamp);
+            DurableFiles.sync(root);
+        }
+    }
+
+    Path store() {
+        return root.resolve(STORE);
+    }
+
+    Path damaged() {
+        return root.resolve("damaged");
+    }
+
+    /** RocksDB would unpack its library into the temporary directory, and leave it there when the node is killed. */
+    void loadNativeLibrary() throws IOException {
+        Path directory = root.resolve("native");
+        Files.createDirectories(directory);
+        try {
+            NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+        } finally {
+            DurableFiles.deleteTree(directory);
+        }
+    }
+
+    /** Empties the store. If an earlier one is still set aside, that one is the fuller, and stays. */
+    void setStoreAside() throws IOException {
+        if (Files.exists(damaged())) {
+            DurableFiles.deleteTree(store());
+        } else {
+            DurableFiles.rename(store(), damaged());
+        }
+    }
+
+    void discardDamagedStore() throws IOException {
+        DurableFiles.deleteTree(damaged());
+    }
+}

@@ -1,0 +1,45 @@
+package dev.windlass.cluster.ledgers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.platform.Ledgers;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Entries whose bytes follow from their ledger and position, so that a test can check any that it reads. */
+final class Samples {
+    private Samples() {}
+
+    static byte[] entry(long ledgerId, int index) {
+        SplittableRandom random = new SplittableRandom(ledgerId + index);
+        byte[] entry = new byte[random.nextInt(index % 10 == 9 ? 200_000 : 500)];
+        random.nextBytes(entry);
+        return entry;
+    }
+
+    /** Appends entries without waiting between them, and then waits for all. */
+    static Ledgers.Writer append(Ledgers.Writer writer, int count) {
+        int first = writer.size();
+        IntStream.range(first, first + count)
+                .mapToObj(index -> writer.append(entry(writer.id(), index)))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return writer;
+    }
+
+    /** Returns a ledger that has entries and is still open. */
+    static Ledgers.Writer write(Ledgers ledgers, int count) {
+        return append(ledgers.create().join(), count);
+    }
+
+    static void assertHolds(Ledgers.Reader reader, int count) {
+        assertThat(reader.size()).isEqualTo(count);
+        List<byte[]> entries = reader.read(0, count).join();
+        assertThat(entries).hasSize(count);
+        for (int index = 0; index < count; index++) {
+            assertThat(entries.get(index)).as("entry %d", index).isEqualTo(entry(reader.id(), index));
+        }
+    }
+}

@@ -1,0 +1,256 @@
+package dev.windlass.cluster.ledgers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.Port;
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.engine.platform.Ledgers;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+
+/**
+ * Real bookies, in this process or in their own, on one real ZooKeeper server. That answers on every voter's port and
+ * is on no node's disk, so that these tests see only the faults of bookies.
+ */
+final class TestCluster implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration GIVE_UP_AFTER = Duration.ofMillis(300);
+
+    private final Path root;
+    private final int size;
+    private final int firstPort;
+    private final Map<Integer, BookKeeperLedgers> nodes = new ConcurrentHashMap<>();
+    private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+    private final Set<Integer> full = ConcurrentHashMap.newKeySet();
+    private final List<ServerCnxnFactory> listeners = new ArrayList<>();
+    private final Catalog catalog;
+    private ZooKeeperServer zooKeeper;
+
+    TestCluster(Path root, int size) throws Exception {
+        this.root = root;
+        this.size = size;
+        firstPort = freePorts(size * Port.PER_NODE);
+        startZooKeeper();
+        catalog = new Catalog(config(0));
+    }
+
+    /** Runs one node until it is killed, or its parent ends. */
+    public static void main(String[] args) throws Exception {
+        NodeConfig config = NodeConfig.onLoopback(
+                Integer.parseInt(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[2]), Path.of(args[3]));
+        BookKeeperLedgers.start(config);
+        System.out.println("started");
+        System.in.readAllBytes();
+        Runtime.getRuntime().halt(0);
+    }
+
+    static void await(String what, Callable<Boolean> condition) throws Exception {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.call()) {
+            assertThat(System.nanoTime() - deadline).as("waiting until " + what).isNegative();
+            Thread.sleep(20);
+        }
+    }
+
+    NodeConfig config(int node) {
+        return NodeConfig.onLoopback(node, size, firstPort, root.resolve("node-" + node));
+    }
+
+    Path dataDir(int node) {
+        return config(node).dataDir();
+    }
+
+    Path temporaryDirectory() {
+        return root.resolve("tmp");
+    }
+
+    BookKeeperLedgers node(int node) {
+        return nodes.get(node);
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    LedgerMetadata record(long ledgerId) {
+        return catalog.read(ledgerId).join().getValue();
+    }
+
+    /** Returns the nodes that hold a ledger's last entries. */
+    List<Integer> holders(long ledgerId) {
+        return Peers.nodesOf(record(ledgerId).getAllEnsembles().lastEntry().getValue());
+    }
+
+    TestCluster startAll() throws Exception {
+        start(IntStream.range(0, size).toArray());
+        return this;
+    }
+
+    /** Starts nodes in this process, all at once. */
+    void start(int... ids) throws Exception {
+        try (var threads = Executors.newCachedThreadPool()) {
+            List<Future<BookKeeperLedgers>> starts = IntStream.of(ids)
+                    .mapToObj(node -> threads.submit(() -> nodes.put(node, open(node))))
+                    .toList();
+            for (Future<BookKeeperLedgers> start : starts) {
+                start.get();
+            }
+        }
+    }
+
+    BookKeeperLedgers open(int node) throws IOException, InterruptedException {
+        Files.createDirectories(dataDir(node));
+        return BookKeeperLedgers.start(
+                config(node), GIVE_UP_AFTER, new DiskSpace(() -> full.contains(node) ? 99 : 100, 100));
+    }
+
+    void stop(int... ids) {
+        IntStream.of(ids).mapToObj(nodes::remove).toList().parallelStream().forEach(BookKeeperLedgers::close);
+    }
+
+    /** Starts nodes as processes of their own, which can be killed and paused. */
+    void spawn(int... ids) throws IOException {
+        Files.createDirectories(temporaryDirectory());
+        for (int node : ids) {
+            Files.createDirectories(dataDir(node));
+            List<String> command = new ArrayList<>();
+            command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+            command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+            command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+            command.add("-Djava.io.tmpdir=" + temporaryDirectory());
+            command.addAll(List.of("-cp", System.getProperty("java.class.path"), TestCluster.class.getName()));
+            Stream.of(node, size, firstPort, dataDir(node)).map(String::valueOf).forEach(command::add);
+            processes.put(
+                    node,
+                    new ProcessBuilder(command)
+                            .redirectError(ProcessBuilder.Redirect.INHERIT)
+                            .start());
+        }
+        for (int node : ids) {
+            assertThat(processes.get(node).inputReader().readLine()).isEqualTo("started");
+        }
+    }
+
+    void kill(int... ids) {
+        List<Process> killed = IntStream.of(ids).mapToObj(processes::remove).toList();
+        killed.forEach(Process::destroyForcibly);
+        killed.forEach(process -> process.onExit().join());
+    }
+
+    void signal(int node, String signal) throws IOException, InterruptedException {
+        String command = "kill -" + signal + " " + processes.get(node).pid();
+        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    }
+
+    void setFull(int node, boolean isFull) {
+        if (isFull) {
+            full.add(node);
+        } else {
+            full.remove(node);
+        }
+    }
+
+    void wipe(int node) throws IOException {
+        DurableFiles.deleteTree(dataDir(node));
+    }
+
+    /** Copies a stopped node's disk, for {@link #rollBack}. */
+    void backUp(int node) throws IOException {
+        Path backup = root.resolve("backup-" + node);
+        try (Stream<Path> paths = Files.walk(dataDir(node))) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, backup.resolve(dataDir(node).relativize(path)));
+            }
+        }
+    }
+
+    void rollBack(int node) throws IOException {
+        wipe(node);
+        Files.move(root.resolve("backup-" + node), dataDir(node));
+    }
+
+    List<Path> files(int node) throws IOException {
+        try (Stream<Path> paths = Files.walk(dataDir(node))) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    void awaitComplete() throws Exception {
+        await(
+                "all copies are in place",
+                () -> nodes.values().stream().allMatch(node -> node.copies() == Ledgers.Copies.COMPLETE));
+    }
+
+    void startZooKeeper() throws IOException, InterruptedException {
+        Path directory = Files.createDirectories(root.resolve("zookeeper"));
+        zooKeeper = new ZooKeeperServer(directory.toFile(), directory.toFile(), 200);
+        for (NodeAddress voter : config(0).voters()) {
+            ServerCnxnFactory listener = ServerCnxnFactory.createFactory(
+                    new InetSocketAddress(voter.host(), voter.port(Port.ZOOKEEPER_CLIENT)), 0);
+            listener.startup(zooKeeper, listeners.isEmpty());
+            listeners.add(listener);
+        }
+    }
+
+    void stopZooKeeper() throws IOException {
+        listeners.forEach(ServerCnxnFactory::shutdown);
+        listeners.clear();
+        zooKeeper.getZKDatabase().close();
+    }
+
+    void expireSessions() {
+        List.copyOf(zooKeeper.getZKDatabase().getSessions()).forEach(zooKeeper::expire);
+    }
+
+    int znodes() {
+        return zooKeeper.getZKDatabase().getNodeCount();
+    }
+
+    @Override
+    public void close() throws IOException {
+        kill(processes.keySet().stream().mapToInt(Integer::intValue).toArray());
+        stop(nodes.keySet().stream().mapToInt(Integer::intValue).toArray());
+        catalog.close();
+        stopZooKeeper();
+    }
+
+    /** Finds free ports below the range from which the system gives outgoing connections theirs. */
+    private static int freePorts(int count) {
+        while (true) {
+            int first = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+            if (IntStream.range(first, first + count).allMatch(TestCluster::isFree)) {
+                return first;
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}
