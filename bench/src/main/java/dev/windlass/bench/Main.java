@@ -1,0 +1,82 @@
+package dev.windlass.bench;
+
+import dev.windlass.bench.check.WrongAnswer;
+import dev.windlass.bench.command.ExportCommand;
+import dev.windlass.bench.command.ManualCommand;
+import dev.windlass.bench.command.PreloadCommand;
+import dev.windlass.bench.command.VerifyCommand;
+import dev.windlass.bench.command.WallCommand;
+import dev.windlass.bench.http.RequestFailure;
+import dev.windlass.bench.load.Share;
+import dev.windlass.traffic.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** {@code windlass bench}. Ends with status 1 after a wrong answer, a rejected link or any other failure. */
+@Command(
+        name = "windlass bench",
+        description = "Times a cluster on seeded traffic, and checks its answers.",
+        scope = ScopeType.INHERIT,
+        showDefaultValues = true,
+        sortOptions = false,
+        usageHelpAutoWidth = true,
+        subcommands = {
+            ManualCommand.class,
+            WallCommand.class,
+            PreloadCommand.class,
+            ExportCommand.class,
+            VerifyCommand.class
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Prints this help.")
+    boolean help;
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Main::duration)
+                .registerConverter(Share.class, Share::parse)
+                .registerConverter(
+                        Workload.class,
+                        name -> Workload.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_')))
+                .setExecutionExceptionHandler((failure, command, parsed) -> {
+                    command.getErr().println("windlass bench: " + explain(failure));
+                    return 1;
+                });
+    }
+
+    private static String explain(Exception failure) throws Exception {
+        return switch (failure) {
+            case WrongAnswer _, RequestFailure _, IllegalArgumentException _ -> String.valueOf(failure.getMessage());
+            case IOException _ -> failure.toString();
+            default -> throw failure;
+        };
+    }
+
+    private static Duration duration(String text) {
+        try {
+            return text.endsWith("ms")
+                    ? Duration.ofMillis(Long.parseLong(text.substring(0, text.length() - 2)))
+                    : Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
+        } catch (NumberFormatException | DateTimeParseException e) {
+            throw new TypeConversionException("'" + text + "' is not a duration such as 500ms, 6s or 1m");
+        }
+    }
+}

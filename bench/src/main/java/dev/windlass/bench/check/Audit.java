@@ -1,0 +1,124 @@
+package dev.windlass.bench.check;
+
+import dev.windlass.bench.http.Lookup;
+import dev.windlass.bench.http.WindowSummary;
+import dev.windlass.bench.load.Plan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Collects claims, from any thread, and judges them all in one pass over the traffic. */
+public final class Audit {
+    private final Plan plan;
+    private final List<Claim> claims = new ArrayList<>();
+
+    public Audit(Plan plan) {
+        this.plan = plan;
+    }
+
+    public synchronized void add(Claim claim) {
+        claims.add(claim);
+    }
+
+    /** Throws {@link WrongAnswer} for the earliest wrong claim, and otherwise says what was checked. */
+    public synchronized String judge() {
+        claims.sort(Comparator.comparingLong(Claim::window));
+        Queue<Plan.Window> unread = new ArrayDeque<>(plan.windows());
+        try (Oracle oracle = new Oracle(plan.traffic())) {
+            Plan.Window last = null;
+            Digest digest = null;
+            for (Claim claim : claims) {
+                while (!unread.isEmpty() && unread.element().number() <= claim.window()) {
+                    last = unread.remove();
+                    oracle.add(last.traffic());
+                    digest = null;
+                }
+                switch (claim) {
+                    case Claim.Counts counts -> {
+                        int links = last != null && last.number() == claim.window()
+                                ? last.traffic().links()
+                                : 0;
+                        judgeCounts(counts, links, oracle);
+                    }
+                    case Claim.Account account -> judgeAccount(account, oracle);
+                    case Claim.Labels labels -> {
+                        digest = digest == null ? oracle.digest() : digest;
+                        expect(
+                                claim,
+                                "number of labelled accounts",
+                                digest.rows(),
+                                labels.digest().rows());
+                        expect(
+                                claim,
+                                "checksum of the labels",
+                                digest.checksum(),
+                                labels.digest().checksum());
+                    }
+                }
+            }
+        }
+        return describeClaims();
+    }
+
+    private void judgeCounts(Claim.Counts claim, long links, Oracle oracle) {
+        WindowSummary summary = claim.summary();
+        expect(claim, "window's number", claim.window(), summary.window());
+        expect(claim, "window's start", claim.window() * plan.windowMs(), summary.startMs());
+        expect(claim, "window's end", (claim.window() + 1) * plan.windowMs(), summary.endMs());
+        expect(claim, "number of links", links, summary.links());
+        expect(claim, "number of accounts", oracle.accounts(), summary.accounts());
+        expect(claim, "number of components", oracle.components(), summary.components());
+    }
+
+    private void judgeAccount(Claim.Account claim, Oracle oracle) {
+        Lookup lookup = claim.lookup();
+        long id = plan.spelling().parse(lookup.account());
+        long size = oracle.size(id);
+        String label = size == 0 ? null : plan.spelling().spell(oracle.label(id));
+        expect(claim, "label of " + lookup.account(), label, lookup.label());
+        expect(claim, "size of the component of " + lookup.account(), size, lookup.size());
+    }
+
+    private static void expect(Claim claim, String what, @Nullable Object right, @Nullable Object claimed) {
+        if (!Objects.equals(right, claimed)) {
+            throw new WrongAnswer("window %d (%s): the %s is %s, not %s"
+                    .formatted(claim.window(), claim.source(), what, right, claimed));
+        }
+    }
+
+    private String describeClaims() {
+        Map<String, List<Claim>> bySource =
+                claims.stream().collect(Collectors.groupingBy(Claim::source, TreeMap::new, Collectors.toList()));
+        return bySource.entrySet().stream()
+                .map(entry -> "exact (" + entry.getKey() + "): " + describe(entry.getValue()))
+                .collect(Collectors.joining(System.lineSeparator()));
+    }
+
+    private String describe(List<Claim> claims) {
+        long counts = claims.stream().filter(Claim.Counts.class::isInstance).count();
+        long lookups = claims.stream().filter(Claim.Account.class::isInstance).count();
+        List<Long> exported = claims.stream()
+                .filter(Claim.Labels.class::isInstance)
+                .map(Claim::window)
+                .toList();
+        List<String> parts = new ArrayList<>();
+        if (counts > 0) {
+            parts.add("counts of " + counts + " windows");
+        }
+        if (lookups > 0) {
+            parts.add(lookups + " lookups");
+        }
+        if (!exported.isEmpty()) {
+            parts.add("all labels of "
+                    + (exported.size() == plan.windows().size() ? "every window" : "windows " + exported));
+        }
+        return String.join(", ", parts);
+    }
+}

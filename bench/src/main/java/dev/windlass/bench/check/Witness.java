@@ -1,0 +1,98 @@
+package dev.windlass.bench.check;
+
+import dev.windlass.bench.http.ClusterClient;
+import dev.windlass.bench.http.LabelExport;
+import dev.windlass.bench.http.Lookup;
+import dev.windlass.bench.load.Plan;
+import dev.windlass.bench.load.Share;
+import dev.windlass.bench.load.Tasks;
+import dev.windlass.traffic.Link;
+import dev.windlass.traffic.Scramble;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+
+/**
+ * Asks a cluster about published windows, and files its answers with an audit.
+ *
+ * @param exportEvery all labels are fetched for the last window and each this-many before it; for none if 0
+ */
+public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
+    public static final String NEW = "when new";
+    public static final String HISTORY = "as history";
+
+    private static final int SAMPLED_PAIRS = 500;
+    private static final int PARTS_PER_NODE = 4;
+
+    /** Files a window's counts and a sample of its accounts, which costs the cluster little. */
+    public void sample(Plan.Window window, String source, Audit audit) throws InterruptedException {
+        audit.add(new Claim.Counts(source, window.number(), cluster.awaitWindow(window.number())));
+        // Half are named by this window's links. The others are of any age, and some are yet to be seen.
+        List<String> accounts = new ArrayList<>();
+        for (int i = 0; i < SAMPLED_PAIRS; i++) {
+            long bits = Scramble.draw(window.number() ^ source.hashCode(), i);
+            long link = window.traffic()
+                    .link((int) Scramble.below(bits, window.traffic().links()));
+            accounts.add(plan.account(i % 2 == 0 ? Link.src(link) : Link.dst(link)));
+            accounts.add(plan.account(Scramble.below(bits, plan.traffic().indexLimit())));
+        }
+        for (Lookup lookup : cluster.lookUp(window.number(), accounts)) {
+            audit.add(new Claim.Account(source, lookup));
+        }
+    }
+
+    /** Files a sample of a window and, if it is one of those chosen, all its labels. */
+    public void examine(Plan.Window window, String source, Audit audit) throws InterruptedException {
+        sample(window, source, audit);
+        if (exported().contains(window)) {
+            audit.add(new Claim.Labels(source, window.number(), export(window, Share.ALL)));
+        }
+    }
+
+    public void examineHistory(Audit audit) throws InterruptedException {
+        for (Plan.Window window : plan.windows()) {
+            examine(window, HISTORY, audit);
+        }
+    }
+
+    public List<Plan.Window> exported() {
+        List<Plan.Window> windows = plan.windows();
+        List<Plan.Window> chosen = new ArrayList<>();
+        for (int i = windows.size() - 1; i >= 0 && exportEvery > 0; i -= exportEvery) {
+            chosen.addFirst(windows.get(i));
+        }
+        return chosen;
+    }
+
+    /** Digests a share of a window's labels, in parts from all nodes. Every share must be given as many nodes. */
+    public Digest export(Plan.Window window, Share share) throws InterruptedException {
+        int parts = PARTS_PER_NODE * cluster.nodes().count();
+        Queue<Digest> digests = new ConcurrentLinkedQueue<>();
+        try (Tasks tasks =
+                new Tasks(Math.min(cluster.nodes().count(), Runtime.getRuntime().availableProcessors()))) {
+            for (int part = share.index(); part < parts; part += share.of()) {
+                LabelExport export = new LabelExport(window.number(), part, parts);
+                tasks.start(() -> digests.add(export.read(cluster.nodes(), this::digest)));
+            }
+            tasks.awaitAll();
+        }
+        return digests.stream().reduce(Digest.EMPTY, Digest::plus);
+    }
+
+    private Digest digest(Stream<String> rows) {
+        return rows.reduce(Digest.EMPTY, this::plusRow, Digest::plus);
+    }
+
+    private Digest plusRow(Digest digest, String row) {
+        int comma = row.indexOf(',');
+        try {
+            return digest.plus(
+                    plan.spelling().parse(row.substring(0, Math.max(0, comma))),
+                    plan.spelling().parse(row.substring(comma + 1)));
+        } catch (IllegalArgumentException e) {
+            throw new WrongAnswer("an export holds a row that is not two of the ids sent: " + row);
+        }
+    }
+}

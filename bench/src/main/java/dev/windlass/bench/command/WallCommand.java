@@ -1,0 +1,77 @@
+package dev.windlass.bench.command;
+
+import static dev.windlass.bench.command.TrafficOptions.require;
+
+import dev.windlass.bench.load.Share;
+import dev.windlass.bench.run.LocalCluster;
+import dev.windlass.bench.run.Run;
+import dev.windlass.bench.run.WallBenchmark;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code windlass bench wall}. */
+@Command(name = "wall", description = "Sends --links in each --window at an even rate, on the wall clock.")
+public final class WallCommand extends ClusterCommand {
+    private static final Duration TIME_TO_GET_READY = Duration.ofSeconds(1);
+
+    @Mixin
+    NewClusterOptions newCluster = new NewClusterOptions();
+
+    @Option(names = "--grace", paramLabel = "DURATION", defaultValue = "5s", description = "The cluster's grace.")
+    Duration grace = Duration.ZERO;
+
+    @Option(names = "--analysts", paramLabel = "N", description = "Analysts, who each look up an account a second.")
+    int analysts;
+
+    @Option(
+            names = "--start",
+            paramLabel = "MS",
+            description = "Begins with the first window from this time, in ms since 1970, on a cluster that is on the "
+                    + "wall clock and already holds any preload.")
+    @Nullable
+    Long startMs;
+
+    @Option(
+            names = "--share",
+            paramLabel = "I/N",
+            defaultValue = "0/1",
+            description =
+                    "Sends only this share of the batches. Share 0 also measures lag, runs the analysts and checks.")
+    Share share = Share.ALL;
+
+    @Override
+    LocalCluster startCluster() throws IOException {
+        require(startMs == null && share.of() == 1, "--start and --share need a running cluster");
+        return newCluster.start(
+                traffic.window,
+                "--grace=" + grace.toMillis() + "ms",
+                traffic.preload > 0 ? "--clock=manual" : "--clock=wall");
+    }
+
+    @Override
+    void execute(LongFunction<Run> runs) throws InterruptedException {
+        new WallBenchmark(runs.apply(startMs == null ? prepare(runs.apply(0)) : agreedStart(startMs)), grace)
+                .run(share, analysts);
+    }
+
+    private long prepare(Run run) throws InterruptedException {
+        require(share.of() == 1, "processes that share the load need the same --start");
+        if (traffic.preload > 0) {
+            run.preload(inFlight);
+            run.cluster().switchToWallClock();
+        } else {
+            run.cluster().awaitReady();
+        }
+        return System.currentTimeMillis() + TIME_TO_GET_READY.toMillis();
+    }
+
+    private static long agreedStart(long startMs) {
+        require(startMs > System.currentTimeMillis(), "--start has passed");
+        return startMs;
+    }
+}

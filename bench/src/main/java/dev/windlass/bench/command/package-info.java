@@ -1,0 +1,2 @@
+/** The subcommands of {@code windlass bench}, and their options. */
+package dev.windlass.bench.command;

@@ -1,0 +1,39 @@
+package dev.windlass.bench.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** One part of a window's labels. */
+public record LabelExport(long window, int part, int parts) {
+    private static final int BUFFER_CHARS = 1 << 16;
+
+    /** Reduces the part's {@code account,label} rows to a value. A broken download starts afresh on another node. */
+    public <T> T read(Nodes nodes, Function<Stream<String>, T> reducer) throws InterruptedException {
+        String path = "/v1/labels?window=" + window + "&part=" + part + "&of=" + parts;
+        return nodes.untilAnswered(path, node -> {
+            HttpResponse<InputStream> response = nodes.send(
+                    HttpRequest.newBuilder(node.resolve(path)).timeout(nodes.patience()), BodyHandlers.ofInputStream());
+            try (var lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8), BUFFER_CHARS)) {
+                String header = String.valueOf(lines.readLine());
+                Nodes.requireOk(response, header);
+                String named = response.headers().firstValue("Windlass-Window").orElse("none");
+                if (!header.equals("account,label") || !named.equals(Long.toString(window))) {
+                    throw new RequestFailure(path + " gave window " + named + " under the header " + header);
+                }
+                return reducer.apply(lines.lines());
+            } catch (UncheckedIOException e) {
+                throw new IOException("the export was cut", e);
+            }
+        });
+    }
+}

@@ -1,0 +1,96 @@
+package dev.windlass.bench.http;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of a cluster. Spreads calls over them, and repeats each on the next node until one answers. */
+public final class Nodes implements AutoCloseable {
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(5);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
+
+    private final List<URI> urls;
+    private final @Nullable String token;
+    private final Duration patience;
+    private final AtomicInteger turn = new AtomicInteger();
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(2))
+            .build();
+
+    /** One try of a call. An {@link IOException} means that there is no answer yet. */
+    interface Attempt<T> {
+        T on(URI node) throws IOException, InterruptedException;
+    }
+
+    /** A 429 or 503. */
+    static final class Refusal extends IOException {
+        Refusal(String message) {
+            super(message);
+        }
+    }
+
+    public Nodes(List<URI> urls, @Nullable String token, Duration patience) {
+        this.urls = List.copyOf(urls);
+        this.token = token;
+        this.patience = patience;
+    }
+
+    public int count() {
+        return urls.size();
+    }
+
+    Duration patience() {
+        return patience;
+    }
+
+    <T> T untilAnswered(String call, Attempt<T> attempt) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        Duration pause = FIRST_PAUSE;
+        for (int node = turn.getAndIncrement(); ; node++) {
+            URI url = urls.get(Math.floorMod(node, urls.size()));
+            try {
+                return attempt.on(url);
+            } catch (IOException e) {
+                if (System.nanoTime() - startNanos > patience.toNanos()) {
+                    throw new RequestFailure("%s had no answer for %d s; last, from %s: %s"
+                            .formatted(call, patience.toSeconds(), url, e));
+                }
+            }
+            // Retry-After counts whole seconds, and obeying it would measure that rounding instead of the cluster.
+            Thread.sleep(pause);
+            pause = Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
+        }
+    }
+
+    <T> HttpResponse<T> send(HttpRequest.Builder request, HttpResponse.BodyHandler<T> body)
+            throws IOException, InterruptedException {
+        if (token != null) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        return http.send(request.build(), body);
+    }
+
+    /** Throws unless the call succeeded: a {@link Refusal} if the call may be repeated, and otherwise a failure. */
+    static void requireOk(HttpResponse<?> response, String body) throws Refusal {
+        int status = response.statusCode();
+        if (status == 429 || status == 503) {
+            throw new Refusal(status + " " + body);
+        }
+        if (status / 100 != 2) {
+            throw new RequestFailure(
+                    "%s %s gave %d %s".formatted(response.request().method(), response.uri(), status, body));
+        }
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+}

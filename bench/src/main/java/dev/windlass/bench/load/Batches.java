@@ -1,0 +1,36 @@
+package dev.windlass.bench.load;
+
+import dev.windlass.bench.http.Batch;
+import dev.windlass.traffic.Ids;
+import dev.windlass.traffic.Link;
+
+/** Cuts windows into batches. A batch is the same, key and body, whichever process makes it. */
+public record Batches(Plan plan, Encoding encoding, int linksPerBatch) {
+    public int count(Plan.Window window) {
+        return Math.ceilDiv(window.traffic().links(), linksPerBatch);
+    }
+
+    public Batch make(Plan.Window window, int number) {
+        Ids ids = plan.traffic().ids();
+        int first = number * linksPerBatch;
+        int links = end(window, number) - first;
+        long[] triples = new long[3 * links];
+        for (int i = 0; i < links; i++) {
+            long link = window.traffic().link(first + i);
+            triples[3 * i] = ids.id(Link.src(link));
+            triples[3 * i + 1] = ids.id(Link.dst(link));
+            triples[3 * i + 2] = plan.timeMs(window, first + i);
+        }
+        String key = "bench-" + ids.seed() + "-" + window.number() + "-" + number;
+        return new Batch(key, encoding.contentType(), encoding.encode(triples, plan.spelling()), links);
+    }
+
+    /** Returns the moment at which a live producer would send a batch: the time of its last link. */
+    long dueMs(Plan.Window window, int number) {
+        return plan.timeMs(window, end(window, number) - 1);
+    }
+
+    private int end(Plan.Window window, int number) {
+        return (int) Math.min((number + 1L) * linksPerBatch, window.traffic().links());
+    }
+}

@@ -1,0 +1,74 @@
+package dev.windlass.bench.run;
+
+import dev.windlass.bench.check.Audit;
+import dev.windlass.bench.check.Witness;
+import dev.windlass.bench.http.ClusterClient;
+import dev.windlass.bench.http.RequestFailure;
+import dev.windlass.bench.http.WindowSummary;
+import dev.windlass.bench.load.Batches;
+import dev.windlass.bench.load.Plan;
+import dev.windlass.bench.load.Sender;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What a benchmark works with.
+ *
+ * @param out takes results
+ * @param progress takes all else
+ */
+public record Run(
+        Target target, ClusterClient cluster, Batches batches, Witness witness, PrintWriter out, PrintWriter progress) {
+    public Plan plan() {
+        return batches.plan();
+    }
+
+    /** Loads the preload into a new cluster on the manual clock. Each window is sent while the one before it loops. */
+    public void preload(int inFlight) throws InterruptedException {
+        if (cluster.awaitReady()) {
+            throw new RequestFailure(
+                    "this cluster has already published a window; a new one on the manual clock is needed");
+        }
+        List<Plan.Window> windows = plan().preload();
+        Sender sender = new Sender(cluster);
+        long startNanos = System.nanoTime();
+        for (int i = 0; i <= windows.size(); i++) {
+            if (i < windows.size()) {
+                Plan.Window window = windows.get(i);
+                sender.sendAtFullSpeed(batches.count(window), number -> batches.make(window, number), inFlight);
+                cluster.moveWatermark(plan().endMs(window));
+            }
+            if (i > 0) {
+                long accounts = cluster.awaitWindow(windows.get(i - 1).number()).accounts();
+                progress.printf(Locale.ROOT, "preloaded %,d accounts in %.1f s%n", accounts, secondsSince(startNanos));
+            }
+        }
+    }
+
+    /** Waits for a window that was due to close at {@code dueNanos}. */
+    Measurement measure(Plan.Window window, long dueNanos, Usage before) throws InterruptedException {
+        WindowSummary summary = cluster.awaitWindow(window.number());
+        double lagSeconds = secondsSince(dueNanos);
+        Usage usage = Usage.soFar(target).minus(before);
+        progress.printf(
+                Locale.ROOT,
+                "window %d: lag %.3f s, %d supersteps, %,d accounts%n",
+                window.number(),
+                lagSeconds,
+                summary.supersteps(),
+                summary.accounts());
+        return new Measurement(window.traffic().shape(), summary, lagSeconds, usage, target.residentBytes());
+    }
+
+    /** Reads every window again as history, judges all claims, and says what was checked. */
+    public String check(Audit audit) throws InterruptedException {
+        progress.println("checking the answers");
+        witness.examineHistory(audit);
+        return audit.judge();
+    }
+
+    private static double secondsSince(long nanos) {
+        return (System.nanoTime() - nanos) / 1e9;
+    }
+}

@@ -1,0 +1,55 @@
+package dev.windlass.bench.run;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Where a cluster's nodes answer, and their process ids if they run on this machine. */
+public record Target(List<URI> urls, List<Long> pids) {
+    static final String CLUSTER_FILE = "cluster.json";
+
+    /** Reads the folder of {@code windlass cluster}. */
+    public static Target read(Path directory) throws IOException {
+        JsonNode nodes = JsonMapper.shared()
+                .readTree(Files.readString(directory.resolve(CLUSTER_FILE)))
+                .required("nodes");
+        return new Target(
+                nodes.valueStream()
+                        .map(node -> URI.create(node.required("url").asString()))
+                        .toList(),
+                nodes.valueStream().map(node -> node.required("pid").asLong()).toList());
+    }
+
+    /** Returns the resident memory of the nodes that this machine shows, which only Linux does. */
+    long residentBytes() {
+        return pids.stream().mapToLong(Target::residentBytes).sum();
+    }
+
+    /** Returns the processor time that the nodes on this machine have used. */
+    Duration cpuTime() {
+        return pids.stream()
+                .flatMap(pid -> ProcessHandle.of(pid).stream())
+                .map(Target::cpuTime)
+                .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    static Duration cpuTime(ProcessHandle process) {
+        return process.info().totalCpuDuration().orElse(Duration.ZERO);
+    }
+
+    private static long residentBytes(long pid) {
+        try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(pid), "status"))) {
+            return lines.filter(line -> line.startsWith("VmRSS:"))
+                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException noSuchProcess) {
+            return 0;
+        }
+    }
+}

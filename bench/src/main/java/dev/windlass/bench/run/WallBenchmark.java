@@ -1,0 +1,95 @@
+package dev.windlass.bench.run;
+
+import dev.windlass.bench.check.Audit;
+import dev.windlass.bench.check.Claim;
+import dev.windlass.bench.check.Witness;
+import dev.windlass.bench.load.Analysts;
+import dev.windlass.bench.load.Latencies;
+import dev.windlass.bench.load.Plan;
+import dev.windlass.bench.load.Sender;
+import dev.windlass.bench.load.Share;
+import dev.windlass.bench.load.Tasks;
+import dev.windlass.bench.load.WallClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Sends links at a fixed rate on the wall clock, and watches the windows come out. Share 0 also checks the answers. */
+public final class WallBenchmark {
+    private final Run run;
+    private final Duration grace;
+    private final Audit audit;
+    private final Sender sender;
+    private final Latencies lookups = new Latencies();
+    private final List<Measurement> measurements = new ArrayList<>();
+
+    public WallBenchmark(Run run, Duration grace) {
+        this.run = run;
+        this.grace = grace;
+        this.audit = new Audit(run.plan());
+        this.sender = new Sender(run.cluster());
+    }
+
+    public void run(Share share, int analysts) throws InterruptedException {
+        long startMs = run.plan().startMs(run.plan().measured().getFirst());
+        run.progress().println("starting at " + startMs);
+        if (share.index() != 0) {
+            sender.sendOnTime(run.batches(), share);
+            run.out().println(sender.report());
+            return;
+        }
+        try (Tasks tasks = new Tasks(3)) {
+            tasks.start(() -> sender.sendOnTime(run.batches(), share));
+            tasks.start(() -> watch(startMs));
+            if (analysts > 0) {
+                tasks.start(() -> {
+                    WallClock.sleepUntil(dueMs(run.plan().measured().getFirst()));
+                    new Analysts(run.cluster(), run.plan(), analysts)
+                            .run(lookups, answer -> audit.add(new Claim.Account("analysts", answer)));
+                });
+            }
+            tasks.awaitAll();
+        }
+        report(run.check(audit));
+    }
+
+    private void watch(long startMs) throws InterruptedException {
+        WallClock.sleepUntil(startMs + grace.toMillis());
+        for (Plan.Window window : run.plan().measured()) {
+            Usage before = Usage.soFar(run.target());
+            measurements.add(run.measure(window, WallClock.sleepUntil(dueMs(window)), before));
+            run.witness().sample(window, Witness.NEW, audit);
+        }
+    }
+
+    private long dueMs(Plan.Window window) {
+        return run.plan().endMs(window) + grace.toMillis();
+    }
+
+    private void report(String checked) {
+        Report report = new Report(run.out(), measurements);
+        Series lag = report.lag();
+        report.table(List.of(lag));
+        run.out().println(checked);
+        run.out().println(sender.report());
+        if (lookups.count() > 0) {
+            run.out().println("lookup: " + lookups);
+        }
+        report.costs();
+        run.out().println(describeBacklog(lag, run.plan().windowMs() / 1e3));
+        run.out().println(lag);
+    }
+
+    /** Backlog is the windows that fell due while an earlier one was still unpublished. */
+    static String describeBacklog(Series lag, double windowSeconds) {
+        double last = lag.values().getLast();
+        boolean growing = last > windowSeconds && last > lag.median();
+        return String.format(
+                Locale.ROOT,
+                "backlog: %s; at most %d windows, and %d at the end",
+                growing ? "GROWING" : "not growing",
+                (int) (lag.worst() / windowSeconds),
+                (int) (last / windowSeconds));
+    }
+}
