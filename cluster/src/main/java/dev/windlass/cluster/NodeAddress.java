@@ -1,5 +1,7 @@
 package dev.windlass.cluster;
 
+import java.net.InetSocketAddress;
+
 /** Where a node's peers reach it: a host name or IP address, and the first of its {@link Port#PER_NODE} ports. */
 public record NodeAddress(String host, int basePort) {
     private static final int MAX_BASE_PORT = 65_536 - Port.PER_NODE;
@@ -16,6 +18,11 @@ public record NodeAddress(String host, int basePort) {
 
     public int port(Port port) {
         return basePort + port.offset();
+    }
+
+    /** Looks the host up now. The result is unresolved if that fails. */
+    public InetSocketAddress resolve(Port port) {
+        return new InetSocketAddress(host, port(port));
     }
 
     /** Returns {@code host:port}, with an IPv6 address in brackets. */

@@ -1,7 +1,9 @@
 package dev.windlass.cluster;
 
 import dev.windlass.engine.EngineSettings;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +52,26 @@ public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String b
 
     public InetSocketAddress listenAddress(Port port) {
         return new InetSocketAddress(bindAddress, self().port(port));
+    }
+
+    /** Listens on one of this node's ports. */
+    public ServerSocket listen(Port port) throws IOException {
+        ServerSocket listener = new ServerSocket();
+        try {
+            listener.bind(listenAddress(port));
+            return listener;
+        } catch (IOException e) {
+            listener.close();
+            throw cannotListen(port, e);
+        }
+    }
+
+    /** Explains to an operator why one of this node's ports could not be opened. */
+    public IOException cannotListen(Port port, Throwable cause) {
+        return new IOException(
+                "Node %d cannot listen on %s, port %d: %s"
+                        .formatted(id, bindAddress, self().port(port), cause.getMessage()),
+                cause);
     }
 
     public String zooKeeperConnectString() {

@@ -1,0 +1,113 @@
+package dev.windlass.cluster.metadata;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.RareLog;
+import dev.windlass.cluster.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds a voter back until its history has every write that it may ever have helped to confirm. */
+final class BootGate {
+    private static final Logger LOG = LoggerFactory.getLogger(BootGate.class);
+    private static final long RETRY_MILLIS = 100;
+
+    private final RareLog progress = RareLog.afterAWhile(LOG);
+    private final NodeConfig config;
+    private final History history;
+
+    BootGate(NodeConfig config, History history) {
+        this.config = config;
+        this.history = history;
+    }
+
+    /** Waits for enough voters, and leaves the history ready for ZooKeeper. {@code own} is what it holds now. */
+    void pass(Image own) throws IOException, InterruptedException {
+        boolean afterBarrier = false;
+        while (true) {
+            Poll poll = poll(afterBarrier);
+            if (poll.needsBarrier()) {
+                afterBarrier = commitBarrier();
+                continue;
+            } else if (poll.answers().size() < poll.answersNeeded()) {
+                progress.info("Before it votes, node %d must hear from %d of the %d voters. No answer yet from nodes %s"
+                        .formatted(config.id(), poll.answersNeeded(), poll.voters(), poll.silentVoters()));
+            } else if (poll.showsLoss()) {
+                throw new IOException("The metadata in " + history.root() + " is damaged, and no other voter has a "
+                        + "whole copy. Restore a majority of the voters' data directories");
+            } else {
+                Standing newest = poll.newest();
+                Optional<Image> image = newest.position() == own.position() ? Optional.of(own) : copyFrom(newest);
+                if (image.isPresent()) {
+                    // A copy can be later than the answer that led to it.
+                    long epoch = Math.max(poll.promisedEpoch(), image.get().epoch());
+                    history.restart(image.get(), epoch);
+                    return;
+                }
+            }
+            Thread.sleep(RETRY_MILLIS);
+        }
+    }
+
+    private Poll poll(boolean afterBarrier) throws InterruptedException {
+        List<Callable<Standing>> questions = IntStream.range(0, config.voters().size())
+                .filter(voter -> voter != config.id())
+                .<Callable<Standing>>mapToObj(voter -> () -> GateProtocol.askStanding(config, voter))
+                .toList();
+        List<Standing> answers = new ArrayList<>(List.of(history.standing(config.id(), false)));
+        try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Standing> answer : askers.invokeAll(questions)) {
+                if (answer.state() == Future.State.SUCCESS) {
+                    answers.add(answer.resultNow());
+                }
+            }
+        }
+        // So that a voter whose files turn out to be damaged is not the one chosen every time.
+        Collections.shuffle(answers);
+        return new Poll(config.voters().size(), answers, afterBarrier);
+    }
+
+    private boolean commitBarrier() throws InterruptedException {
+        try (ZooKeeperMetadata metadata = new ZooKeeperMetadata(config)) {
+            boolean committed = metadata.commitBarrier();
+            if (!committed) {
+                progress.info("Before it votes, node " + config.id() + " waits for the other voters to commit a write");
+            }
+            return committed;
+        }
+    }
+
+    private Optional<Image> copyFrom(Standing source) throws IOException {
+        Path copy = history.root().resolve("copy");
+        DurableFiles.deleteTree(copy);
+        try {
+            GateProtocol.copyHistory(config, source.voter(), History.directoryIn(copy));
+            Image image = Image.read(copy);
+            if (image.position() >= source.position()) {
+                LOG.info(
+                        "Node {} caught up with node {}'s metadata, from 0x{} to 0x{}",
+                        config.id(),
+                        source.voter(),
+                        Long.toHexString(history.position()),
+                        Long.toHexString(image.position()));
+                return Optional.of(image);
+            }
+            progress.warn("The metadata copied from node " + source.voter() + " is incomplete. Asking again");
+        } catch (IOException e) {
+            progress.warn("Could not copy the metadata from node " + source.voter() + ". Asking again: " + e);
+        } finally {
+            DurableFiles.deleteTree(copy);
+        }
+        return Optional.empty();
+    }
+}

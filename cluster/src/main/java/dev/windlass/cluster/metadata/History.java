@@ -1,0 +1,151 @@
+package dev.windlass.cluster.metadata;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.zookeeper.server.persistence.FileSnap;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.util.ZxidUtils;
+
+/**
+ * A voter's disk: one snapshot, the logs after it, and the epoch that the voter has promised.
+ *
+ * <p>The snapshot with the highest position is the one that counts. Renaming a new one into place therefore replaces the
+ * whole history in one step, and all that is deleted afterwards was already dead.
+ */
+final class History {
+    private static final String SNAPSHOT = FileSnap.SNAPSHOT_FILE_PREFIX;
+
+    private final Path root;
+    private final Path directory;
+    private final Mark promisedEpoch;
+    private final Mark reached;
+    private final Object snapshotLock = new Object();
+    private volatile long snapshotPosition;
+    private volatile long position;
+
+    History(Path root) throws IOException {
+        this.root = root;
+        this.directory = directoryIn(root);
+        DurableFiles.createDirectories(directory);
+        this.promisedEpoch = new Mark(root, "promised");
+        this.reached = new Mark(root, "reached");
+    }
+
+    /** Returns where ZooKeeper keeps its snapshots and logs. */
+    static Path directoryIn(Path root) {
+        return root.resolve("version-2");
+    }
+
+    /** Tells whether a file of this name is a snapshot or a log. */
+    static boolean isPart(String fileName) {
+        return fileName.matches("(snapshot|log)\\.[0-9a-f]{1,16}");
+    }
+
+    Path root() {
+        return root;
+    }
+
+    /** Returns the snapshots and logs. */
+    List<Path> parts() throws IOException {
+        return DurableFiles.list(directory).stream()
+                .filter(file -> isPart(file.getFileName().toString()))
+                .toList();
+    }
+
+    long position() {
+        return position;
+    }
+
+    long snapshotPosition() {
+        return snapshotPosition;
+    }
+
+    Standing standing(int voter, boolean active) {
+        // Read in the opposite order to that in which they grow, so that a sound disk never seems to have lost a write.
+        long once = reached.get();
+        long now = position;
+        return new Standing(voter, now, once, Math.max(promisedEpoch.get(), ZxidUtils.getEpochFromZxid(now)), active);
+    }
+
+    /** Reads the disk, while ZooKeeper is not running. */
+    Image load() throws IOException {
+        Image image = Image.read(root);
+        position = image.position();
+        return image;
+    }
+
+    /** Makes an image the whole history, ready for ZooKeeper to start on. */
+    void restart(Image image, long epoch) throws IOException {
+        promise(epoch);
+        Path snapshot = writeSnapshot(image);
+        for (Path file : DurableFiles.list(directory)) {
+            if (!file.equals(snapshot)) {
+                DurableFiles.deleteTree(file);
+            }
+        }
+        position = image.position();
+        reached.set(position);
+        // ZooKeeper's own records of these have no checksum, so they are written anew and never believed.
+        writeNumber(QuorumPeer.CURRENT_EPOCH_FILENAME, image.epoch());
+        writeNumber(QuorumPeer.ACCEPTED_EPOCH_FILENAME, epoch);
+        DurableFiles.syncTree(root);
+    }
+
+    void promise(long epoch) throws IOException {
+        promisedEpoch.set(epoch);
+        DurableFiles.sync(root);
+    }
+
+    /** Saves an image unless a later one has been saved, and deletes what it makes needless. */
+    void saveSnapshot(Image image) throws IOException {
+        synchronized (snapshotLock) {
+            if (image.position() <= snapshotPosition) {
+                return;
+            }
+            Path snapshot = writeSnapshot(image);
+            advanceTo(image.position());
+            List<Path> parts = parts();
+            File[] files = parts.stream().map(Path::toFile).toArray(File[]::new);
+            List<File> liveLogs = List.of(FileTxnLog.getLogFiles(files, image.position()));
+            for (Path part : parts) {
+                if (!part.equals(snapshot) && !liveLogs.contains(part.toFile())) {
+                    Files.delete(part);
+                }
+            }
+        }
+    }
+
+    /** Syncs the name of a log that ZooKeeper has begun, which ZooKeeper itself does not. */
+    void syncNames() throws IOException {
+        DurableFiles.sync(directory);
+    }
+
+    /** Records that everything up to a position has been synced. */
+    synchronized void advanceTo(long synced) throws IOException {
+        if (synced > position) {
+            position = synced;
+            // Left unsynced: a mark that falls behind in a power cut only claims less.
+            reached.set(synced);
+        }
+    }
+
+    private Path writeSnapshot(Image image) throws IOException {
+        Path draft = directory.resolve("draft-" + SNAPSHOT);
+        Path snapshot = directory.resolve(Util.makeSnapshotName(image.position()));
+        image.write(draft);
+        DurableFiles.sync(draft);
+        DurableFiles.rename(draft, snapshot);
+        snapshotPosition = image.position();
+        return snapshot;
+    }
+
+    private void writeNumber(String fileName, long number) throws IOException {
+        Files.writeString(directory.resolve(fileName), Long.toString(number));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.windlass.cluster.metadata;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.util.ZxidUtils;
+
+/**
+ * Takes all that one run of a ZooKeeper server writes, and keeps the {@link History} to its laws: every epoch begins
+ * with a snapshot, positions in the log only rise, and nothing is written after a write has failed.
+ */
+final class HistoryWriter extends FileTxnSnapLog {
+    private final History history;
+    private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    /** Writers share it, and {@link #close} takes it alone, so that no stray thread writes into the next run. */
+    private final ReadWriteLock open = new ReentrantReadWriteLock();
+
+    private boolean closed;
+    private volatile long appended;
+    private volatile boolean logIsNew = true;
+    private volatile boolean snapshotDue;
+
+    HistoryWriter(History history) throws IOException {
+        super(history.root().toFile(), history.root().toFile());
+        this.history = history;
+    }
+
+    /** Completes when a write fails. The server must then be stopped. */
+    CompletableFuture<IOException> failure() {
+        return failure;
+    }
+
+    void promise(long epoch) throws IOException {
+        write(() -> history.promise(epoch));
+    }
+
+    /** Saves the state with which this voter joins an epoch, which ends whatever it had logged in earlier ones. */
+    void joinEpoch(long epoch, ZKDatabase database) throws IOException {
+        long position = Math.max(database.getDataTreeLastProcessedZxid(), ZxidUtils.makeZxid(epoch, 0));
+        database.setlastProcessedZxid(position);
+        write(() -> {
+            beginLog();
+            history.saveSnapshot(new Image(position, database.getDataTree(), database.getSessionWithTimeOuts()));
+        });
+    }
+
+    @Override
+    public boolean append(Request request) throws IOException {
+        if (request.getHdr() == null) {
+            return false;
+        }
+        // A follower that rejoins its leader is sent the open proposals again, though it may hold them already.
+        long position = request.getHdr().getZxid();
+        if (position > Math.max(appended, history.position())) {
+            write(() -> super.append(request));
+            appended = position;
+        }
+        return true;
+    }
+
+    @Override
+    public void commit() throws IOException {
+        write(() -> {
+            super.commit();
+            if (appended > history.position()) {
+                if (logIsNew) {
+                    history.syncNames();
+                    logIsNew = false;
+                }
+                history.advanceTo(appended);
+            }
+        });
+    }
+
+    /** ZooKeeper calls this when the log has grown long, just before it asks for a snapshot. */
+    @Override
+    public void rollLog() throws IOException {
+        write(this::beginLog);
+        snapshotDue = true;
+    }
+
+    /** ZooKeeper also asks for a snapshot just before {@link #joinEpoch}, and that one would be wasted. */
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) {
+        if (snapshotDue && !sync && tree.lastProcessedZxid >= history.snapshotPosition()) {
+            snapshotDue = false;
+            try {
+                write(() -> history.saveSnapshot(new Image(tree.lastProcessedZxid, tree, sessions)));
+            } catch (IOException e) {
+                // ZooKeeper would answer the checked exception by ending the process, even for a full disk.
+                throw new UncheckedIOException(e);
+            }
+        }
+        return getSnapDir();
+    }
+
+    /** Refusing makes ZooKeeper drop its state and load it from the disk. */
+    @Override
+    public long fastForwardFromEdits(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
+            throws IOException {
+        if (tree.lastProcessedZxid < history.snapshotPosition()) {
+            throw new IOException("The log does not reach back to the state in memory");
+        }
+        return super.fastForwardFromEdits(tree, sessions, listener);
+    }
+
+    @Override
+    public void close() throws IOException {
+        open.writeLock().lock();
+        try {
+            closed = true;
+            super.close();
+        } finally {
+            open.writeLock().unlock();
+        }
+    }
+
+    /** Runs a step that writes to the disk. */
+    void write(Step step) throws IOException {
+        open.readLock().lock();
+        try {
+            if (closed || failure.isDone()) {
+                throw new IOException("This ZooKeeper server is stopping");
+            }
+            step.run();
+        } catch (IOException e) {
+            failure.complete(e);
+            throw e;
+        } finally {
+            open.readLock().unlock();
+        }
+    }
+
+    private void beginLog() throws IOException {
+        commit();
+        super.rollLog();
+        logIsNew = true;
+    }
+
+    @FunctionalInterface
+    interface Step {
+        void run() throws IOException;
+    }
+}

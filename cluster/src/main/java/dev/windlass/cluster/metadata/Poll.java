@@ -1,0 +1,64 @@
+package dev.windlass.cluster.metadata;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One round of answers at the boot gate, the asker's own among them, and what may be concluded from it.
+ *
+ * @param voters how many voters there are
+ * @param afterBarrier whether the other voters had committed a write of the asker's before they were asked
+ */
+record Poll(int voters, List<Standing> answers, boolean afterBarrier) {
+    /**
+     * Tells whether an acknowledgement from before the asker's crash may yet commit a write that no answer shows. A
+     * barrier rules that out, as it commits after all such writes.
+     */
+    boolean needsBarrier() {
+        return !afterBarrier && answers.stream().anyMatch(Standing::active);
+    }
+
+    /**
+     * Returns how many answers must include a sound copy of every confirmed write: one for each voter that may have
+     * missed the write, one for each disk that may have lost it, and one more.
+     */
+    int answersNeeded() {
+        int mayHaveMissed = voters - (voters / 2 + 1);
+        // Empty disks are no sign of loss in a new cluster, and none of them took part in a barrier.
+        boolean countSuspects = !afterBarrier && (newest().position() > 0 || reached() > 0);
+        int mayHaveLost = countSuspects ? Math.max(1, suspects()) : 1;
+        return Math.min(voters, mayHaveMissed + mayHaveLost + 1);
+    }
+
+    /** Tells whether a write is gone that may have been confirmed, because every disk of a majority has lost it. */
+    boolean showsLoss() {
+        return suspects() > voters / 2 && reached() > newest().position();
+    }
+
+    /** Returns the first of the answers with the highest position. */
+    Standing newest() {
+        return answers.stream()
+                .max(Comparator.comparingLong(Standing::position))
+                .orElseThrow();
+    }
+
+    long promisedEpoch() {
+        return answers.stream().mapToLong(Standing::promisedEpoch).max().orElseThrow();
+    }
+
+    List<Integer> silentVoters() {
+        return IntStream.range(0, voters)
+                .filter(voter -> answers.stream().noneMatch(answer -> answer.voter() == voter))
+                .boxed()
+                .toList();
+    }
+
+    private int suspects() {
+        return (int) answers.stream().filter(Standing::suspect).count();
+    }
+
+    private long reached() {
+        return answers.stream().mapToLong(Standing::reached).max().orElseThrow();
+    }
+}

@@ -1,0 +1,87 @@
+package dev.windlass.cluster.metadata;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.Port;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher.Event.KeeperState;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+
+/**
+ * A ZooKeeper session on one connection to one voter. It holds no ephemeral nodes or watches, so when the connection
+ * breaks it is thrown away. That is quicker than the client's own reconnection, which first sleeps for up to a second.
+ */
+final class Session {
+    /** Long, so that an idle session costs few pings. Failures are noticed from requests that get no answer. */
+    private static final int TIMEOUT_MILLIS = 30_000;
+
+    private static final String CLOSE_TIMEOUT_MILLIS = "500";
+
+    private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
+    private final CompletableFuture<Void> retired = new CompletableFuture<>();
+    private final int voter;
+    private final ZooKeeper client;
+    private volatile long lastAnswerNanos = System.nanoTime();
+
+    /** Begins to connect. */
+    Session(int voter, NodeAddress address) throws IOException {
+        this.voter = voter;
+        ZKClientConfig config = new ZKClientConfig();
+        config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+        // The client applies this to blocking calls only, and closing is the only one that is made here.
+        config.setProperty(ZKClientConfig.ZOOKEEPER_REQUEST_TIMEOUT, CLOSE_TIMEOUT_MILLIS);
+        this.client = new ZooKeeper(address.hostAndPort(Port.ZOOKEEPER_CLIENT), TIMEOUT_MILLIS, this::onEvent, config);
+        // The client reports a refused connection to waiting requests, but not to its watcher.
+        client.exists("/", false, (code, _, _, _) -> opened.complete(Code.get(code) == Code.OK), null);
+    }
+
+    int voter() {
+        return voter;
+    }
+
+    ZooKeeper client() {
+        return client;
+    }
+
+    /** Tells whether the voter accepted the session. It never completes if the voter is paused or cut off. */
+    CompletableFuture<Boolean> opened() {
+        return opened;
+    }
+
+    /** Completes when no new requests should be sent. Those under way may still be answered. */
+    CompletableFuture<Void> retired() {
+        return retired;
+    }
+
+    void retire() {
+        retired.complete(null);
+    }
+
+    void answered() {
+        lastAnswerNanos = System.nanoTime();
+    }
+
+    boolean silentSince(long nanos) {
+        return lastAnswerNanos - nanos < 0;
+    }
+
+    /** Returns at once. Closing waits for the voter, so it gets a thread of its own. */
+    void close() {
+        Thread.ofPlatform().name("metadata-close").daemon().start(() -> {
+            try {
+                client.close();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
+    }
+
+    private void onEvent(WatchedEvent event) {
+        if (event.getState() != KeeperState.SyncConnected) {
+            retire();
+        }
+    }
+}

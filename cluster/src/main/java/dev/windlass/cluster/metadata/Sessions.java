@@ -1,0 +1,136 @@
+package dev.windlass.cluster.metadata;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.NodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds a working session whenever a request needs one. It tries the voters in turn without waiting for an earlier try
+ * to fail, so a paused voter costs one step and not a time-out. All its state belongs to one thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Callbacks and timers only hand tasks to that thread.
+final class Sessions implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
+    private static final Duration STEP = Duration.ofMillis(100);
+    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(3);
+    /** How long a retired session stays open for the answers that it still owes. */
+    private static final Duration LINGER = Duration.ofSeconds(1);
+
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("metadata").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final List<NodeAddress> voters;
+    /** This node's own voter, if it has one. The other nodes are spread evenly. */
+    private final int home;
+
+    private final Set<Session> unclosed = new HashSet<>();
+    private final Map<Integer, Session> openingByVoter = new HashMap<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+    private @Nullable Session current;
+    private int nextVoter;
+    private boolean searching;
+
+    Sessions(NodeConfig config) {
+        this.voters = config.voters();
+        this.home = config.id() % voters.size();
+        this.nextVoter = home;
+    }
+
+    /** Gives {@code action} a session, unless {@code request} is over before there is one. */
+    void acquire(Future<?> request, Consumer<Session> action) {
+        thread.execute(() -> {
+            waiters.add(new Waiter(request, action));
+            serveWaiters();
+        });
+    }
+
+    void after(Duration delay, Runnable task) {
+        thread.schedule(task, delay.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        thread.execute(() -> {
+            List.copyOf(unclosed).forEach(this::discard);
+            thread.shutdownNow();
+        });
+    }
+
+    private void serveWaiters() {
+        waiters.removeIf(waiter -> waiter.request.isDone());
+        Session session = usableSession();
+        if (session != null) {
+            waiters.forEach(waiter -> waiter.action.accept(session));
+            waiters.clear();
+        } else if (!waiters.isEmpty() && !searching) {
+            searching = true;
+            tryNextVoter();
+            after(STEP, () -> {
+                searching = false;
+                serveWaiters();
+            });
+        }
+    }
+
+    private @Nullable Session usableSession() {
+        return current == null || current.retired().isDone() ? null : current;
+    }
+
+    private void tryNextVoter() {
+        for (int i = 0; i < voters.size(); i++) {
+            int voter = nextVoter;
+            nextVoter = (voter + 1) % voters.size();
+            if (!openingByVoter.containsKey(voter)) {
+                open(voter);
+                return;
+            }
+        }
+    }
+
+    private void open(int voter) {
+        try {
+            Session session = new Session(voter, voters.get(voter));
+            unclosed.add(session);
+            openingByVoter.put(voter, session);
+            session.opened()
+                    .completeOnTimeout(false, OPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .thenAcceptAsync(accepted -> onOpened(session, accepted), thread);
+        } catch (IOException e) {
+            LOG.warn("Could not open a socket to voter {}", voter, e);
+        }
+    }
+
+    private void onOpened(Session session, boolean accepted) {
+        openingByVoter.remove(session.voter());
+        if (!accepted || usableSession() != null) {
+            discard(session);
+            return;
+        }
+        current = session;
+        nextVoter = home;
+        session.retired().thenRun(() -> after(LINGER, () -> discard(session)));
+        serveWaiters();
+    }
+
+    private void discard(Session session) {
+        if (unclosed.remove(session)) {
+            session.close();
+        }
+    }
+
+    private record Waiter(Future<?> request, Consumer<Session> action) {}
+}

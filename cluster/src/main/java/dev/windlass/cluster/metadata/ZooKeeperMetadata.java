@@ -1,0 +1,170 @@
+package dev.windlass.cluster.metadata;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.platform.Metadata;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link Metadata} on ZooKeeper, with one znode for each key.
+ *
+ * <p>A write is sent at most once, so its answer is never the echo of an earlier try. A read is repeated until its time
+ * is up.
+ */
+public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMetadata.class);
+    private static final Pattern KEY = Pattern.compile("[A-Za-z0-9.-]{1,200}");
+    private static final Duration DEADLINE = Duration.ofSeconds(2);
+    /** A voter that answers nothing for this long is left for another. One that is merely slow is kept. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private static final int ANY_VERSION = -1;
+
+    private final NodeConfig config;
+    private final Sessions sessions;
+
+    /** Connects when it is first used. */
+    public ZooKeeperMetadata(NodeConfig config) {
+        this.config = config;
+        this.sessions = new Sessions(config);
+    }
+
+    /** Blocks until the voters have committed a write. */
+    public void awaitQuorum() throws InterruptedException {
+        RareLog progress = RareLog.afterAWhile(LOG);
+        while (!commitBarrier()) {
+            progress.info("Node %d waits for a quorum of the voters at %s"
+                    .formatted(config.id(), config.zooKeeperConnectString()));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Optional<Versioned>> read(String key) {
+        String path = pathOf(key);
+        // A session's requests take effect in order. ZooKeeper's sync() would not do: a deposed leader can answer it.
+        return call(true, client -> barrier(client).thenCombine(get(client, path), (_, value) -> value));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value) {
+        String path = pathOf(key);
+        if (expectedVersion < ABSENT || value.length > MAX_VALUE_BYTES) {
+            throw new IllegalArgumentException(
+                    "Cannot store %d bytes over version %d of %s".formatted(value.length, expectedVersion, key));
+        }
+        Op write = expectedVersion == ABSENT
+                ? Op.create(path, value, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT)
+                : Op.setData(path, value, expectedVersion);
+        return call(false, client -> commit(client, write));
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(String key) {
+        Op delete = Op.delete(pathOf(key), ANY_VERSION);
+        return call(false, client -> commit(client, delete)).thenAccept(_ -> {});
+    }
+
+    @Override
+    public void close() {
+        sessions.close();
+    }
+
+    /** Tells whether a quorum committed a write that changes nothing, after every write that was proposed earlier. */
+    boolean commitBarrier() throws InterruptedException {
+        try {
+            return call(true, ZooKeeperMetadata::barrier).get();
+        } catch (ExecutionException _) {
+            return false;
+        }
+    }
+
+    private <T> CompletableFuture<T> call(boolean repeatable, Function<ZooKeeper, CompletableFuture<T>> request) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        send(repeatable, request, result);
+        return result.orTimeout(DEADLINE.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends up in result.
+    private <T> void send(
+            boolean repeatable, Function<ZooKeeper, CompletableFuture<T>> request, CompletableFuture<T> result) {
+        sessions.acquire(result, session -> {
+            CompletableFuture<Void> givenUp = new CompletableFuture<>();
+            givenUp.thenRun(() -> {
+                session.retire();
+                if (repeatable) {
+                    send(true, request, result);
+                }
+            });
+            long sentNanos = System.nanoTime();
+            request.apply(session.client()).whenComplete((answer, failure) -> {
+                if (failure == null) {
+                    session.answered();
+                    result.complete(answer);
+                } else {
+                    givenUp.complete(null);
+                    if (!repeatable) {
+                        result.completeExceptionally(failure);
+                    }
+                }
+            });
+            sessions.after(PATIENCE, () -> {
+                if (session.silentSince(sentNanos)) {
+                    givenUp.complete(null);
+                }
+            });
+        });
+    }
+
+    private static CompletableFuture<Boolean> barrier(ZooKeeper client) {
+        return commit(client, Op.check("/", ANY_VERSION));
+    }
+
+    /** Puts one operation to the quorum, and tells whether its condition held. */
+    private static CompletableFuture<Boolean> commit(ZooKeeper client, Op operation) {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        client.multi(List.of(operation), (code, _, _, _) -> settle(answer, code, () -> true, false), null);
+        return answer;
+    }
+
+    private static CompletableFuture<Optional<Versioned>> get(ZooKeeper client, String path) {
+        CompletableFuture<Optional<Versioned>> answer = new CompletableFuture<>();
+        client.getData(
+                path,
+                false,
+                (code, _, _, value, stat) -> settle(
+                        answer, code, () -> Optional.of(new Versioned(value, stat.getVersion())), Optional.empty()),
+                null);
+        return answer;
+    }
+
+    private static <T> void settle(CompletableFuture<T> answer, int code, Supplier<T> ifDone, T ifRefused) {
+        switch (Code.get(code)) {
+            case OK -> answer.complete(ifDone.get());
+            case NONODE, NODEEXISTS, BADVERSION -> answer.complete(ifRefused);
+            default -> answer.completeExceptionally(KeeperException.create(Code.get(code)));
+        }
+    }
+
+    private static String pathOf(String key) {
+        if (!KEY.matcher(key).matches()) {
+            throw new IllegalArgumentException("A key is 1 to 200 letters, digits, dots and hyphens, not: " + key);
+        }
+        return "/windlass-" + key;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.windlass.cluster.metadata;
+
+import java.util.Map;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+
+/** How the embedded servers differ from ZooKeeper's defaults. */
+final class ZooKeeperSettings {
+    private static final int TICK_MILLIS = 250;
+    /** How long a leader may be silent before its followers elect another. */
+    private static final int SILENCE_MILLIS = 1_500;
+    /** How long a new leader and its followers may take to exchange and save the state. */
+    private static final int JOIN_MILLIS = 5_000;
+
+    private static final int CONNECT_MILLIS = 1_000;
+    private static final int MAX_SESSION_MILLIS = 60_000;
+
+    /** Settings that ZooKeeper reads only from system properties, some of them as its classes are loaded. */
+    private static final Map<String, String> PROPERTIES = Map.ofEntries(
+            // A joining follower takes the leader's whole state. History relies on this: no log is ever cut back.
+            Map.entry("zookeeper.forceSnapshotSync", "true"),
+            Map.entry("zookeeper.snapCount", "20000"),
+            Map.entry("zookeeper.snapSizeLimitInKb", "16384"),
+            Map.entry("zookeeper.preAllocSize", "1024"),
+            // By default a voter without a quorum asks ever more rarely, up to once a minute.
+            Map.entry("zookeeper.fastleader.maxNotificationInterval", "400"),
+            Map.entry("zookeeper.cnxTimeout", Integer.toString(CONNECT_MILLIS)),
+            Map.entry("zookeeper.nio.numSelectorThreads", "1"),
+            Map.entry("zookeeper.nio.numWorkerThreads", "1"),
+            Map.entry("zookeeper.commitProcessor.numWorkerThreads", "1"),
+            Map.entry("zookeeper.admin.enableServer", "false"));
+
+    private ZooKeeperSettings() {}
+
+    static void applyToProcess() {
+        PROPERTIES.forEach(System::setProperty);
+    }
+
+    static void applyTo(QuorumPeer peer) {
+        peer.setTickTime(TICK_MILLIS);
+        peer.setSyncLimit(SILENCE_MILLIS / TICK_MILLIS);
+        peer.setInitLimit(JOIN_MILLIS / TICK_MILLIS);
+        peer.setConnectToLearnerMasterLimit(CONNECT_MILLIS / TICK_MILLIS);
+        peer.setMinSessionTimeout(2 * TICK_MILLIS);
+        peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
+    }
+}

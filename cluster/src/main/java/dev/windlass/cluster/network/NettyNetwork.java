@@ -1,0 +1,93 @@
+package dev.windlass.cluster.network;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.Port;
+import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.platform.Network;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Network} with one TCP connection for each peer and lane, made when it is first needed. */
+public final class NettyNetwork implements Network, AutoCloseable {
+    private static final long CONTROL_QUEUE_BYTES = 16 << 20;
+    private static final long BULK_QUEUE_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    private final RareLog log = new RareLog(LoggerFactory.getLogger(NettyNetwork.class));
+    private final Sockets sockets = new Sockets();
+    private final NodeConfig config;
+    private final Links control;
+    private final Links bulk;
+    private volatile Receiver receiver = (_, _) -> {};
+
+    private NettyNetwork(NodeConfig config, long bulkQueueBytes) {
+        this.config = config;
+        this.control = new Links(config.nodes().size(), CONTROL_QUEUE_BYTES);
+        this.bulk = new Links(config.nodes().size(), bulkQueueBytes);
+    }
+
+    public static NettyNetwork start(NodeConfig config) throws IOException {
+        return start(config, BULK_QUEUE_BYTES);
+    }
+
+    static NettyNetwork start(NodeConfig config, long bulkQueueBytes) throws IOException {
+        NettyNetwork network = new NettyNetwork(config, bulkQueueBytes);
+        ChannelFuture binding = network.bind().awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            network.close();
+            throw config.cannotListen(Port.ENGINE, binding.cause());
+        }
+        return network;
+    }
+
+    @Override
+    public void send(int node, Lane lane, byte[] frame) {
+        if (frame.length > MAX_FRAME_BYTES) {
+            throw new IllegalArgumentException("A frame of " + frame.length + " bytes is too large to send");
+        }
+        (lane == Lane.CONTROL ? control : bulk).to(node).send(frame);
+    }
+
+    @Override
+    public void listen(Receiver newReceiver) {
+        receiver = newReceiver;
+    }
+
+    @Override
+    public void close() {
+        sockets.close();
+    }
+
+    private ChannelFuture bind() {
+        Receiver current = (sender, frame) -> receiver.receive(sender, frame);
+        return sockets.listener()
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new FrameReader(config, current, log));
+                    }
+                })
+                .bind(config.listenAddress(Port.ENGINE));
+    }
+
+    /** The links of one lane. */
+    private final class Links {
+        private final AtomicReferenceArray<Link> byPeer;
+        private final FrameQueue.Budget budget;
+
+        Links(int nodes, long queueBytes) {
+            this.byPeer = new AtomicReferenceArray<>(nodes);
+            this.budget = new FrameQueue.Budget(queueBytes);
+        }
+
+        Link to(int peer) {
+            if (byPeer.get(peer) == null) {
+                byPeer.compareAndSet(peer, null, new Link(config, peer, sockets, new FrameQueue(budget)));
+            }
+            return byPeer.get(peer);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.windlass.cluster.network;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** Owns the network's threads, and sets up every socket. It uses epoll on Linux, where TCP's time-outs can be set. */
+final class Sockets implements AutoCloseable {
+    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int CORES_PER_THREAD = 2;
+    private static final int MAX_THREADS = 4;
+    private static final int BACKLOG = 4_096;
+    private static final int MAX_READ_BYTES = 256 << 10;
+    /** A fresh try beats waiting, since TCP repeats a lost SYN after 1 s and then ever more rarely. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+    /**
+     * The kernel ends a connection whose bytes go unacknowledged for this long. Until then it has repeated them at gaps of
+     * at most 1.6 s, whereas after a long cut it would wait for up to two minutes.
+     */
+    private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
+    /** Keeps firewalls from forgetting an idle connection, and ends one whose other side has lost power. */
+    private static final int KEEPALIVE_SECONDS = 30;
+
+    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS),
+            new DefaultThreadFactory("network", true),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+    EventLoop nextThread() {
+        return threads.next();
+    }
+
+    Bootstrap connector(EventLoop thread) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(thread)
+                .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.SO_KEEPALIVE, true);
+        if (EPOLL) {
+            bootstrap
+                    .option(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+                    .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        }
+        return bootstrap;
+    }
+
+    ServerBootstrap listener() {
+        ServerBootstrap bootstrap = new ServerBootstrap()
+                .group(threads)
+                .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES));
+        if (EPOLL) {
+            bootstrap.childOption(EpollChannelOption.TCP_KEEPIDLE, 2 * KEEPALIVE_SECONDS);
+        }
+        return bootstrap;
+    }
+
+    /** Closes every socket. */
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+}
