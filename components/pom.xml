@@ -18,5 +18,11 @@
       <artifactId>windlass-api</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-engine</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

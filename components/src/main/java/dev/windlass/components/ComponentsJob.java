@@ -1,0 +1,50 @@
+package dev.windlass.components;
+
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Job;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.propagation.Propagation;
+import dev.windlass.components.read.ComponentsReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** The jobs that keep components. Their stored state differs, so a cluster keeps the job that it started with. */
+@SuppressWarnings("ImmutableEnumChecker") // Jobs hold no state.
+public enum ComponentsJob implements Job {
+    PROPAGATION(new Propagation(), Propagation::reader);
+
+    public static final ComponentsJob DEFAULT = PROPAGATION;
+
+    private final Job job;
+    private final Function<PublishedWindow, ComponentsReader> readers;
+
+    ComponentsJob(Job job, Function<PublishedWindow, ComponentsReader> readers) {
+        this.job = job;
+        this.readers = readers;
+    }
+
+    /** Returns the job with this {@link #jobName}, or throws an {@link IllegalArgumentException} that lists the names. */
+    public static ComponentsJob named(String name) {
+        List<String> names = Arrays.stream(values()).map(ComponentsJob::jobName).toList();
+        if (!names.contains(name)) {
+            throw new IllegalArgumentException("No components job is named '" + name + "'. Choose from " + names);
+        }
+        return values()[names.indexOf(name)];
+    }
+
+    public String jobName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public void define(Dataflow flow) {
+        job.define(flow);
+    }
+
+    /** Returns a reader for a window that this job published. */
+    public ComponentsReader reader(PublishedWindow window) {
+        return readers.apply(window);
+    }
+}

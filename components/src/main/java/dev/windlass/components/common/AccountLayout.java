@@ -1,0 +1,30 @@
+package dev.windlass.components.common;
+
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+
+/** How a job's accounts lead to their components: each points towards a root, which knows the size and the label. */
+public interface AccountLayout {
+    /** Holds the text of labels, which do not fit in a field. A label's field holds its slot here. */
+    TableSpec LABEL_TEXTS = new TableSpec("label-texts", 1);
+
+    /** Returns the table that has a row for each account, keyed by its id. */
+    TableSpec table();
+
+    /** Returns the address that an account points to, which for a root is its own. */
+    long parent(TableView accounts, int partition, int slot);
+
+    /** Returns the size of a root's component. */
+    long size(TableView accounts, int slot);
+
+    /** Adds a row whose key is the label of a root's component, and returns its number. */
+    int addLabel(TableView accounts, TableView labelTexts, int slot, Rows out);
+
+    /** Adds a row with the same key as a table's row, and returns its number. */
+    static int addKey(TableView table, int slot, Rows out) {
+        int row = out.add(table.get(slot, 0));
+        out.appendBytes(table.bytes(), table.bytesOffset(slot), table.bytesLength(slot));
+        return row;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.windlass.components.common;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
+
+/** The partitions' side of a {@link LabelReader}. */
+public final class LabelQueries {
+    public static final Aggregate ACCOUNTS = Aggregate.sum("account-count");
+    public static final Aggregate COMPONENTS = Aggregate.sum("component-count");
+
+    /** With the longest ids, a page is under 5 MB. */
+    public static final int PAGE_ROWS = 32_768;
+
+    /** From (id, number) to (number, address, parent), for the accounts that exist. */
+    final Query find = new Query("find", Routing.BY_KEY, this::find);
+
+    /** From (address, number) to (label, number, size) for a root, and to (parent, number, 0) for any other. */
+    final Query climb = new Query("climb", Routing.BY_ADDRESS, this::climb);
+
+    /** From (partition and offset, part, parts) to a page of (id, parent). */
+    final Query page = new Query("page", Routing.BY_ADDRESS, this::page);
+
+    private final AccountLayout layout;
+
+    public LabelQueries(AccountLayout layout) {
+        this.layout = layout;
+    }
+
+    public void declareIn(Dataflow flow) {
+        flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, find, climb, page);
+    }
+
+    private Rows find(Rows request, PartitionView state) {
+        TableView accounts = state.table(layout.table());
+        Rows answer = new Rows(3, request.size());
+        for (int row = 0; row < request.size(); row++) {
+            int slot = accounts.find(
+                    request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
+            if (slot != KeyedRows.ABSENT) {
+                long parent = layout.parent(accounts, state.partition(), slot);
+                answer.add(request.get(row, 1), Keys.address(state.partition(), slot), parent);
+            }
+        }
+        return answer;
+    }
+
+    private Rows climb(Rows request, PartitionView state) {
+        TableView accounts = state.table(layout.table());
+        TableView labelTexts = state.table(AccountLayout.LABEL_TEXTS);
+        Rows answer = new Rows(3, request.size());
+        for (int row = 0; row < request.size(); row++) {
+            int slot = Keys.addressIndex(request.get(row, 0));
+            long parent = layout.parent(accounts, state.partition(), slot);
+            if (parent == request.get(row, 0)) {
+                layout.addLabel(accounts, labelTexts, slot, answer);
+                answer.set(row, 2, layout.size(accounts, slot));
+            } else {
+                answer.add(parent);
+            }
+            answer.set(row, 1, request.get(row, 1));
+        }
+        return answer;
+    }
+
+    private Rows page(Rows request, PartitionView state) {
+        TableView accounts = state.table(layout.table());
+        long part = request.get(0, 1);
+        long parts = request.get(0, 2);
+        int from = (int) (accounts.size() * part / parts) + Keys.addressIndex(request.get(0, 0));
+        int to = (int) Math.min(accounts.size() * (part + 1) / parts, from + PAGE_ROWS);
+        Rows answer = new Rows(2, to - from);
+        for (int slot = from; slot < to; slot++) {
+            answer.set(
+                    AccountLayout.addKey(accounts, slot, answer), 1, layout.parent(accounts, state.partition(), slot));
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,30 @@
+package dev.windlass.components.propagation;
+
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Job;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.common.LabelQueries;
+import dev.windlass.components.common.LabelReader;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.read.ComponentsReader;
+
+/**
+ * Keeps every account's neighbours and label. A window adds its links, and passes smaller labels on until none changes.
+ * Its supersteps follow the diameter of what it relabels, and its state grows with the number of distinct links.
+ */
+public final class Propagation implements Job {
+    private static final LabelQueries QUERIES = new LabelQueries(LabelledAccounts.LAYOUT);
+
+    public static ComponentsReader reader(PublishedWindow window) {
+        return new LabelReader(window, QUERIES);
+    }
+
+    @Override
+    public void define(Dataflow flow) {
+        QUERIES.declareIn(flow);
+        flow.declare(Neighbours.LISTS, Neighbours.ENTRIES, Offers.TO_ACCOUNTS, Offers.TO_MIRRORS, Offers.SENT);
+        flow.declare(LinkPlacement.QUESTIONS, LinkPlacement.ANSWERS, LinkPlacement.NEIGHBOURS);
+        flow.declare(PropagationLoop.SIZE_CHANGES, PropagationLoop.COMPONENT_COUNT);
+        flow.source(Link.FORMAT).window().iterate(PropagationLoop::new);
+    }
+}
