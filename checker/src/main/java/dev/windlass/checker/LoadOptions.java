@@ -1,0 +1,64 @@
+package dev.windlass.checker;
+
+import dev.windlass.checker.history.ReadKind;
+import dev.windlass.checker.history.Run;
+import dev.windlass.checker.traffic.Traffic;
+import java.net.URI;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Option;
+
+/** The options of every command that records a history. */
+final class LoadOptions {
+    @Option(names = "--duration", paramLabel = "TIME", defaultValue = "2m", description = "How long the load lasts.")
+    Duration duration = Duration.ZERO;
+
+    @Option(names = "--rate", description = "Links a second.")
+    int linksPerSecond = 20_000;
+
+    @Option(names = "--seed", description = "Decides the traffic and the faults.")
+    long seed = 1;
+
+    @Option(names = "--window", paramLabel = "TIME", defaultValue = "5s", description = "The cluster's window length.")
+    Duration window = Duration.ZERO;
+
+    @Option(names = "--grace", paramLabel = "TIME", defaultValue = "5s", description = "The cluster's grace.")
+    Duration grace = Duration.ZERO;
+
+    @Option(names = "--clock", description = "The cluster's clock: wall or manual.")
+    Run.Clock clock = Run.Clock.WALL;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            defaultValue = "3s",
+            description = "How long a client waits before it tries another node.")
+    Duration timeout = Duration.ZERO;
+
+    @Option(
+            names = "--patience",
+            paramLabel = "TIME",
+            defaultValue = "3m",
+            description = "How long the cluster may take to start or to recover.")
+    Duration patience = Duration.ZERO;
+
+    @Option(names = "--skip-reads", split = ",", description = "Reads not to make, of: ${COMPLETION-CANDIDATES}.")
+    Set<ReadKind> skippedReads = EnumSet.noneOf(ReadKind.class);
+
+    void validate() {
+        if (linksPerSecond < 1 || linksPerSecond > 2_000_000) {
+            throw new IllegalArgumentException("--rate must be from 1 to 2000000");
+        }
+        if (window.isZero() || timeout.isZero()) {
+            throw new IllegalArgumentException("--window and --timeout must be longer than 0");
+        }
+    }
+
+    Run run(List<URI> urls) {
+        Set<ReadKind> reads = EnumSet.allOf(ReadKind.class);
+        reads.removeAll(skippedReads);
+        return new Run(new Traffic(seed, window.toMillis(), grace.toMillis()), clock, urls, reads);
+    }
+}

@@ -1,0 +1,157 @@
+package dev.windlass.checker;
+
+import dev.windlass.checker.faults.Injector;
+import dev.windlass.checker.faults.LocalCluster;
+import dev.windlass.checker.faults.Scenario;
+import dev.windlass.checker.history.HistoryFile;
+import dev.windlass.checker.history.Run;
+import dev.windlass.checker.record.Nodes;
+import dev.windlass.checker.record.Recorder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
+
+/** The checker's commands. They exit with 0 for a pass, 1 for a violation, and 2 if the check could not be made. */
+@Command(
+        name = "windlass check",
+        description = "Records what clients see while nodes fail, and checks it against each promise.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(ms|s|m|h|d)");
+
+    /** Local nodes read the checker's own clock, which the checker rounds and does not step. */
+    private static final Duration LOCAL_CLOCK_ERROR = Duration.ofSeconds(1);
+
+    @Spec
+    private CommandSpec command = CommandSpec.create();
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Main::duration)
+                .registerConverter(
+                        Scenario.class,
+                        name -> Scenario.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_')))
+                .setExecutionExceptionHandler((failure, line, _) -> {
+                    if (failure instanceof IOException || failure instanceof IllegalArgumentException) {
+                        line.getErr().println("The check could not be made: " + failure);
+                    } else {
+                        failure.printStackTrace(line.getErr());
+                    }
+                    return 2;
+                });
+    }
+
+    @Command(name = "local", description = "Starts a cluster here, loads it, injects faults and checks the history.")
+    int local(
+            @Parameters(
+                            paramLabel = "SCENARIO",
+                            description = "none, brief, mixed, disks, kill-every-window, pause-every-window,"
+                                    + " lost-node or outage.")
+                    Scenario scenario,
+            @Option(names = "--dir", required = true, description = "A new directory for data, logs and history.")
+                    Path directory,
+            @Option(names = "--nodes", defaultValue = "5", description = "Node processes.") int nodeCount,
+            @Option(names = "--port", defaultValue = "7400", description = "The cluster's first port.") int port,
+            @Option(
+                            names = "--launcher",
+                            defaultValue = "${sys:windlass.launcher:-windlass}",
+                            description = "The windlass command.")
+                    String launcher,
+            @Mixin LoadOptions load,
+            @Mixin LimitOptions limits)
+            throws IOException, InterruptedException {
+        load.validate();
+        if (nodeCount < 2 && scenario != Scenario.NONE) {
+            throw new IllegalArgumentException("faults need --nodes of 2 or more");
+        }
+        if (Files.exists(directory)) {
+            throw new IOException(directory + " exists, and the checker damages only what it made itself");
+        }
+        Path file = directory.resolve("history.jsonl");
+        List<String> start = List.of(
+                launcher,
+                "cluster",
+                "--nodes=" + nodeCount,
+                "--port=" + port,
+                "--window=" + load.window.toMillis() + "ms",
+                "--grace=" + load.grace.toMillis() + "ms",
+                "--clock=" + load.clock.name().toLowerCase(Locale.ROOT));
+        try (var cluster = new LocalCluster(start, directory.toAbsolutePath())) {
+            Run run = load.run(cluster.urls());
+            try (var history = new HistoryFile(file, run);
+                    var nodes = new Nodes(run.urls(), load.timeout, null, history::add)) {
+                var faults = new Injector(
+                        cluster, nodes, load.seed, history::add, command.commandLine().getErr(), load.patience);
+                new Recorder(nodes, run, history::add, load.patience)
+                        .record(load.linksPerSecond, () -> scenario.run(faults, run.traffic(), load.duration));
+            }
+        }
+        return limits.verify(file, LOCAL_CLOCK_ERROR);
+    }
+
+    @Command(
+            name = "record",
+            description = "Loads a running, empty cluster while you inject faults, and checks the history."
+                    + " A bearer token is taken from WINDLASS_TOKEN.")
+    int record(
+            @Option(names = "--urls", required = true, split = ",", description = "Every node's URL.") List<URI> urls,
+            @Option(names = "--history", required = true, description = "A new file.") Path file,
+            @Mixin LoadOptions load,
+            @Mixin LimitOptions limits)
+            throws IOException, InterruptedException {
+        load.validate();
+        if (!urls.stream().allMatch(url -> url.getHost() != null && url.toString().matches("https?://.*"))) {
+            throw new IllegalArgumentException("each of --urls must look like http://HOST:PORT");
+        }
+        Run run = load.run(urls);
+        try (var history = new HistoryFile(file, run);
+                var nodes = new Nodes(urls, load.timeout, System.getenv("WINDLASS_TOKEN"), history::add)) {
+            new Recorder(nodes, run, history::add, load.patience).record(load.linksPerSecond, () -> {
+                command.commandLine().getErr().println("The load has begun.");
+                Thread.sleep(load.duration);
+            });
+        }
+        return limits.verify(file, null);
+    }
+
+    @Command(name = "verify", description = "Checks a history that was recorded earlier.")
+    int verify(@Parameters(paramLabel = "HISTORY") Path file, @Mixin LimitOptions limits) throws IOException {
+        return limits.verify(file, null);
+    }
+
+    private static Duration duration(String text) {
+        Matcher parts = DURATION.matcher(text);
+        if (!parts.matches()) {
+            throw new CommandLine.TypeConversionException("'" + text + "' is not a duration such as 500ms, 2s or 1m");
+        }
+        long amount = Long.parseLong(parts.group(1));
+        return switch (parts.group(2)) {
+            case "ms" -> Duration.ofMillis(amount);
+            case "s" -> Duration.ofSeconds(amount);
+            case "m" -> Duration.ofMinutes(amount);
+            case "h" -> Duration.ofHours(amount);
+            default -> Duration.ofDays(amount);
+        };
+    }
+}

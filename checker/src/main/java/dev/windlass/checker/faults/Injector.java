@@ -1,0 +1,201 @@
+package dev.windlass.checker.faults;
+
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.record.Clock;
+import dev.windlass.checker.record.Nodes;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+
+/** The single faults. Each records itself, and ends with its nodes running again unless it says otherwise. */
+public final class Injector {
+    /** The cluster did not recover, so further faults would go beyond what it promises to survive. */
+    static final class StalledException extends Exception {}
+
+    enum Disk {
+        WIPE,
+        ROLL_BACK,
+        DAMAGE
+    }
+
+    private final LocalCluster cluster;
+    private final Nodes nodes;
+    private final SplittableRandom random;
+    private final Consumer<Event> history;
+    private final PrintWriter log;
+    private final Duration patience;
+
+    public Injector(
+            LocalCluster cluster, Nodes nodes, long seed, Consumer<Event> history, PrintWriter log, Duration patience) {
+        this.cluster = cluster;
+        this.nodes = nodes;
+        this.random = new SplittableRandom(seed);
+        this.history = history;
+        this.log = log;
+        this.patience = patience;
+    }
+
+    SplittableRandom random() {
+        return random;
+    }
+
+    List<Integer> allNodes() {
+        return IntStream.range(0, nodes.count()).boxed().toList();
+    }
+
+    /** Half the time the coordinator, if a node names one. */
+    int victim() throws InterruptedException {
+        int drawn = random.nextInt(nodes.count());
+        if (random.nextBoolean()) {
+            for (int node : allNodes()) {
+                var status = nodes.status(node).filter(json -> json.path("coordinator").isInt());
+                if (status.isPresent()) {
+                    int coordinator = status.get().required("coordinator").intValue();
+                    say("the coordinator is node " + coordinator);
+                    return coordinator;
+                }
+            }
+        }
+        return drawn;
+    }
+
+    int another(int node) {
+        return (node + random.nextInt(1, nodes.count())) % nodes.count();
+    }
+
+    void kill(String kind, List<Integer> victims, long downMs) throws IOException, InterruptedException {
+        killForGood(kind, victims);
+        Thread.sleep(downMs);
+        start(victims);
+    }
+
+    void killForGood(String kind, List<Integer> victims) throws IOException, InterruptedException {
+        restartCrashed(List.of());
+        note(kind, victims);
+        cluster.kill(victims);
+    }
+
+    void pause(int node, long pausedMs) throws IOException, InterruptedException {
+        restartCrashed(List.of());
+        note("pause", List.of(node));
+        cluster.pause(node);
+        Thread.sleep(pausedMs);
+        cluster.resume(node);
+        say("resume [" + node + "]");
+    }
+
+    /** Harms one disk of a fully replicated cluster, and waits until the cluster is so again. */
+    void harm(Disk harm, boolean whileAnotherIsDown) throws IOException, InterruptedException, StalledException {
+        awaitFullyReplicated();
+        int node = victim();
+        Path data = cluster.data(node);
+        Path copy = data.resolveSibling("earlier-disk");
+        if (harm == Disk.ROLL_BACK) {
+            say("copy the disk of [" + node + "]");
+            cluster.pause(node);
+            FileUtils.copyDirectory(data.toFile(), copy.toFile());
+            cluster.resume(node);
+            Thread.sleep(random.nextLong(2000, 6000));
+            awaitFullyReplicated();
+        }
+        List<Integer> victims = whileAnotherIsDown ? List.of(node, another(node)) : List.of(node);
+        String kind = harm.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        killForGood(whileAnotherIsDown ? kind + "-with-another-down" : kind, victims);
+        if (harm == Disk.DAMAGE) {
+            Damage damage = Damage.values()[random.nextInt(Damage.values().length)];
+            say(damage + " " + damage.inflict(data, random));
+        } else {
+            FileUtils.deleteDirectory(data.toFile());
+        }
+        if (harm == Disk.ROLL_BACK) {
+            FileUtils.moveDirectory(copy.toFile(), data.toFile());
+        }
+        start(List.of(node));
+        if (whileAnotherIsDown) {
+            Thread.sleep(random.nextLong(4000, 10_000));
+            start(victims.subList(1, 2));
+        }
+        awaitFullyReplicated(harm == Disk.DAMAGE ? List.of(node) : List.of());
+    }
+
+    void awaitFullyReplicated() throws IOException, InterruptedException, StalledException {
+        awaitFullyReplicated(List.of());
+    }
+
+    /** A node with a damaged file may stop loudly, once. It then gets an empty disk, as it would from an operator. */
+    private void awaitFullyReplicated(List<Integer> damaged) throws IOException, InterruptedException, StalledException {
+        var mayStop = new ArrayList<>(damaged);
+        long deadlineMs = Clock.nowMs() + patience.toMillis();
+        while (!isFullyReplicated()) {
+            if (!mayStop.isEmpty() && !cluster.isAlive(mayStop.getFirst())) {
+                int node = mayStop.removeFirst();
+                say("node " + node + " refused its damaged disk, and gets an empty one");
+                FileUtils.deleteDirectory(cluster.data(node).toFile());
+                start(List.of(node));
+            }
+            restartCrashed(mayStop);
+            if (Clock.nowMs() > deadlineMs) {
+                stalled("not fully replicated after " + patience.toSeconds() + " s");
+                for (int node : allNodes()) {
+                    say("status of node " + node + ": " + nodes.status(node).orElse(null));
+                }
+                throw new StalledException();
+            }
+            Thread.sleep(200);
+        }
+        say("fully replicated");
+    }
+
+    /** Every node must say so, since one alone may not have noticed the last fault yet. */
+    private boolean isFullyReplicated() throws InterruptedException {
+        for (int node : allNodes()) {
+            if (nodes.status(node)
+                    .filter(json -> json.path("fully_replicated").asBoolean(false))
+                    .isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void restartCrashed(List<Integer> excused) throws IOException, InterruptedException {
+        for (int node : allNodes()) {
+            if (!cluster.isAlive(node) && !excused.contains(node)) {
+                stalled("node " + node + " exited by itself");
+                start(List.of(node));
+                Thread.sleep(1000);
+            }
+        }
+    }
+
+    private void start(List<Integer> stopped) throws IOException {
+        for (int node : stopped) {
+            cluster.start(node);
+        }
+        say("start " + stopped);
+    }
+
+    private void note(String kind, List<Integer> victims) {
+        history.accept(new Event.Fault(Clock.nowUs(), kind, victims));
+        say(kind + " " + victims);
+    }
+
+    private void stalled(String problem) {
+        history.accept(new Event.Stalled(Clock.nowUs(), problem));
+        say(problem);
+    }
+
+    private void say(String line) {
+        log.println(Instant.ofEpochMilli(Clock.nowMs()) + " " + line);
+        log.flush();
+    }
+}

@@ -1,0 +1,132 @@
+package dev.windlass.checker.faults;
+
+import dev.windlass.checker.faults.Injector.Disk;
+import dev.windlass.checker.faults.Injector.StalledException;
+import dev.windlass.checker.record.Clock;
+import dev.windlass.checker.traffic.Traffic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The schedules of faults. A fault that has begun is seen through, so a scenario may outlast its duration. */
+public enum Scenario {
+    NONE,
+    /** Every kind of fault that the nodes return from, in shuffled rounds. */
+    MIXED,
+    /** One each of a kill, a pause, a rolled-back disk and a kill of all nodes, however long they take. */
+    BRIEF,
+    /** Wiped, rolled-back and damaged disks, also while another node is down. */
+    DISKS,
+    KILL_EVERY_WINDOW,
+    PAUSE_EVERY_WINDOW,
+    /** A node is killed and never returns. */
+    LOST_NODE,
+    /** All nodes are down for the duration, while the producers queue. */
+    OUTAGE;
+
+    private static final long CALM_MS = 5000;
+
+    private interface Step {
+        void run() throws IOException, InterruptedException, StalledException;
+    }
+
+    public void run(Injector faults, Traffic traffic, Duration duration) throws IOException, InterruptedException {
+        try {
+            faults.awaitFullyReplicated();
+            Thread.sleep(CALM_MS);
+            inject(faults, traffic, duration);
+            if (this != LOST_NODE) {
+                faults.awaitFullyReplicated();
+            }
+        } catch (StalledException recorded) {
+            // The history holds the stall. What was read until now is still worth checking.
+        }
+    }
+
+    private void inject(Injector faults, Traffic traffic, Duration duration)
+            throws IOException, InterruptedException, StalledException {
+        long endMs = Clock.nowMs() + duration.toMillis();
+        long downMs = traffic.windowMs() * 6 / 10;
+        switch (this) {
+            case NONE -> Clock.sleepUntil(endMs);
+            case MIXED -> {
+                var steps = new ArrayList<>(processFaults(faults));
+                steps.addAll(processFaults(faults));
+                steps.addAll(diskFaults(faults));
+                inRounds(steps, faults.random(), endMs);
+            }
+            case BRIEF -> {
+                faults.kill("kill", List.of(faults.victim()), 4000);
+                faults.pause(faults.victim(), 5000);
+                faults.harm(Disk.ROLL_BACK, false);
+                faults.kill("kill-all", faults.allNodes(), 1000);
+            }
+            case DISKS -> inRounds(diskFaults(faults), faults.random(), endMs);
+            case KILL_EVERY_WINDOW -> {
+                while (awaitClose(faults.random(), traffic) < endMs) {
+                    faults.kill("kill", List.of(faults.victim()), downMs);
+                }
+            }
+            case PAUSE_EVERY_WINDOW -> {
+                while (awaitClose(faults.random(), traffic) < endMs) {
+                    faults.pause(faults.victim(), downMs);
+                }
+            }
+            case LOST_NODE -> {
+                var _ = awaitClose(faults.random(), traffic);
+                faults.killForGood("lost-node", List.of(faults.victim()));
+                Clock.sleepUntil(endMs);
+            }
+            case OUTAGE -> {
+                faults.kill("outage", faults.allNodes(), duration.toMillis());
+                faults.awaitFullyReplicated();
+                Thread.sleep(CALM_MS + 2 * traffic.windowMs());
+            }
+        }
+    }
+
+    private static List<Step> processFaults(Injector faults) {
+        SplittableRandom random = faults.random();
+        return List.of(
+                () -> faults.kill("kill", List.of(faults.victim()), random.nextLong(2000, 10_000)),
+                () -> faults.kill("restart", List.of(faults.victim()), 0),
+                () -> faults.pause(faults.victim(), random.nextLong(500, 4000)),
+                () -> faults.pause(faults.victim(), random.nextLong(4000, 20_000)),
+                () -> {
+                    int node = faults.victim();
+                    faults.kill("kill-two", List.of(node, faults.another(node)), random.nextLong(6000));
+                },
+                () -> faults.kill("kill-all", faults.allNodes(), random.nextLong(4000)));
+    }
+
+    private static List<Step> diskFaults(Injector faults) {
+        var steps = new ArrayList<Step>();
+        for (Disk harm : Disk.values()) {
+            steps.add(() -> faults.harm(harm, false));
+            steps.add(() -> faults.harm(harm, true));
+        }
+        return steps;
+    }
+
+    /** The gaps are short enough that many faults strike during the recovery from the last. */
+    private static void inRounds(List<Step> steps, SplittableRandom random, long endMs)
+            throws IOException, InterruptedException, StalledException {
+        for (int i = 0; Clock.nowMs() < endMs; i = (i + 1) % steps.size()) {
+            if (i == 0) {
+                Collections.shuffle(steps, random);
+            }
+            steps.get(i).run();
+            Thread.sleep(random.nextLong(500, 8000));
+        }
+    }
+
+    /** Sleeps until about when the next window is due, where a fault delays it most, and returns the time. */
+    private static long awaitClose(SplittableRandom random, Traffic traffic) throws InterruptedException {
+        long dueMs = (traffic.window(Clock.nowMs() - traffic.graceMs()) + 1) * traffic.windowMs() + traffic.graceMs();
+        Clock.sleepUntil(dueMs + random.nextLong(-300, 200));
+        return Clock.nowMs();
+    }
+}

@@ -1,0 +1,51 @@
+package dev.windlass.checker.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.windlass.checker.traffic.Batch;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+public sealed interface Event {
+    /** The load starts. The cluster holds no account, and has published {@code window}. */
+    record Began(long window) implements Event {}
+
+    /** A producer made a batch. It is sent, from then on, until it has a verdict. */
+    record Queued(Batch batch) implements Event {}
+
+    /** A batch got a verdict. The call runs from the first try to the one that was answered. */
+    record Answered(int batch, Call call, Verdict verdict) implements Event {}
+
+    /** The indexes of the rejected links are listed by reason, in ascending order. */
+    record Verdict(int accepted, Map<String, List<Integer>> rejected) {}
+
+    /** The key of a batch that had its verdict was sent with another body. */
+    record KeyReused(int batch, Call call, int status) implements Event {}
+
+    /** The manual clock is about to be moved, or, if {@code confirmed}, has been. */
+    record Watermark(long timeMs, long atUs, boolean confirmed) implements Event {}
+
+    /**
+     * A read was answered.
+     *
+     * @param asked the window asked for, or null for the latest
+     * @param named the window that the reply named, or null if it refused
+     */
+    record Read(ReadKind kind, Call call, @Nullable Long asked, @Nullable Long named, Result result) implements Event {}
+
+    /** A node's status; {@code blocker} is empty if it named nothing that blocks the next window. */
+    record Status(Call call, boolean ready, @Nullable Long published, String blocker) implements Event {}
+
+    /** A reply that the interface does not allow, whatever the state of the cluster. */
+    record Malformed(Call call, String request, String problem) implements Event {}
+
+    record Fault(long atUs, String kind, List<Integer> nodes) implements Event {}
+
+    /** The cluster did not do in time what it must do by itself. */
+    record Stalled(long atUs, String problem) implements Event {}
+
+    /** The recorder ran to its end. Its timely links all fall in windows up to {@code window}. */
+    record Ended(long atUs, long window) implements Event {}
+}

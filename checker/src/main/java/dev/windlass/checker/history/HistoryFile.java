@@ -1,0 +1,61 @@
+package dev.windlass.checker.history;
+
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A history on disk: a line with the version, then JSON lines with the run and each event. */
+public final class HistoryFile implements Closeable {
+    /** The version also covers how batches expand to links. */
+    private static final String FORMAT = "windlass-history 1";
+
+    private final Writer out;
+
+    public HistoryFile(Path file, Run run) throws IOException {
+        out = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
+        writeLine(FORMAT);
+        writeLine(JsonMapper.shared().writeValueAsString(run));
+    }
+
+    public static History read(Path file) throws IOException {
+        try (BufferedReader in = Files.newBufferedReader(file)) {
+            if (!FORMAT.equals(in.readLine())) {
+                throw new IOException(file + " does not start with '" + FORMAT + "', the only format this version reads");
+            }
+            Run run = JsonMapper.shared().readValue(in.readLine(), Run.class);
+            return new History(
+                    run,
+                    in.lines()
+                            .map(line -> JsonMapper.shared().readValue(line, Event.class))
+                            .toList());
+        } catch (JacksonException e) {
+            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** Safe to call from any thread. */
+    public void add(Event event) {
+        try {
+            writeLine(JsonMapper.shared().writeValueAsString(event));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private synchronized void writeLine(String line) throws IOException {
+        out.write(line + "\n");
+        out.flush();
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        out.close();
+    }
+}

@@ -1,0 +1,20 @@
+package dev.windlass.checker.history;
+
+/** The calls that read a window. */
+public enum ReadKind {
+    WINDOW,
+    ACCOUNT,
+    LOOKUP,
+    LABELS,
+    LINKS,
+    MEMBERS,
+    TOP,
+    PATH,
+    MERGES,
+    EVENTS;
+
+    /** Whether the recorder makes this read of every window, and not only of a sample. */
+    public boolean coversEveryWindow() {
+        return this == WINDOW || this == LINKS || this == MERGES || this == EVENTS;
+    }
+}

@@ -1,0 +1,40 @@
+package dev.windlass.checker.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a read returned. Accounts and labels are the checker's account numbers. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+public sealed interface Result {
+    /** A 404 for the window. */
+    record NotPublished() implements Result {}
+
+    /** A 410. */
+    record Gone() implements Result {}
+
+    /** A 404 that names a window: at least one of the accounts had not been seen by then. */
+    record Unseen(int[] accounts) implements Result {}
+
+    record Summary(long startMs, long endMs, long links, long accounts, long components) implements Result {}
+
+    record Labelled(int[] accounts, int[] labels, long[] sizes) implements Result {}
+
+    /** An export that ended as if whole. */
+    record Export(Digest digest) implements Result {}
+
+    /** The first pages of a component's members; all of them if {@code complete}. */
+    record Members(int account, int label, long size, int[] members, boolean complete) implements Result {}
+
+    record Top(boolean byGrowth, int limit, int maxSize, List<Ranked> components) implements Result {}
+
+    record Ranked(int label, long size, long growth) {}
+
+    record Path(int from, int to, boolean connected, @Nullable List<Hop> links) implements Result {}
+
+    record Hop(int src, int dst, long timeMs, String kind) {
+        public long hash() {
+            return Digest.link(src, dst, timeMs, kind);
+        }
+    }
+}

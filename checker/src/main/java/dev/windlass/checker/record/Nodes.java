@@ -1,0 +1,136 @@
+package dev.windlass.checker.record;
+
+import dev.windlass.checker.history.Call;
+import dev.windlass.checker.history.Event;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Calls the cluster's nodes. It tells "no answer now" from a reply that breaks the interface, and records the latter. */
+public final class Nodes implements AutoCloseable {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    record Request(String path, HttpRequest.Builder builder, boolean slow) {
+        static Request get(String path) {
+            return new Request(path, HttpRequest.newBuilder(), false);
+        }
+
+        static Request post(String path, String contentType, byte[] body) {
+            var builder = HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofByteArray(body));
+            return new Request(path, builder, false).with("Content-Type", contentType);
+        }
+
+        static Request postJson(String path, Object body) {
+            return post(path, "application/json", JsonMapper.shared().writeValueAsBytes(body));
+        }
+
+        Request with(String header, String value) {
+            return new Request(path, builder.copy().header(header, value), slow);
+        }
+
+        /** An export may think for longer than other calls. */
+        Request patiently() {
+            return new Request(path, builder, true);
+        }
+    }
+
+    interface Parser<T> {
+        T parse(Reply reply) throws IOException, InterruptedException;
+    }
+
+    private final List<URI> urls;
+    private final Duration timeout;
+    private final @Nullable String token;
+    private final Consumer<Event> history;
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    public Nodes(List<URI> urls, Duration timeout, @Nullable String token, Consumer<Event> history) {
+        this.urls = urls;
+        this.timeout = timeout;
+        this.token = token;
+        this.history = history;
+    }
+
+    public int count() {
+        return urls.size();
+    }
+
+    int any() {
+        return ThreadLocalRandom.current().nextInt(count());
+    }
+
+    public Optional<JsonNode> status(int node) throws InterruptedException {
+        return ask(node, Request.get("/v1/status"), Reply::json);
+    }
+
+    /** Tries the nodes in turn until one answers. */
+    <T> T askUntilAnswered(Request request, Parser<T> parser) throws InterruptedException {
+        for (int node = any(); ; node = (node + 1) % count()) {
+            Optional<T> answer = ask(node, request, parser);
+            if (answer.isPresent()) {
+                return answer.get();
+            }
+        }
+    }
+
+    /** One try. When there is no answer it pauses briefly, so that callers may simply loop. */
+    <T> Optional<T> ask(int node, Request request, Parser<T> parser) throws InterruptedException {
+        long startUs = Clock.nowUs();
+        try {
+            return Optional.of(exchange(node, request, parser));
+        } catch (Reply.MalformedException | JacksonException | NumberFormatException | CSVException e) {
+            var call = new Call(node, startUs, Clock.nowUs());
+            history.accept(new Event.Malformed(call, request.path(), String.valueOf(e.getMessage())));
+        } catch (IOException noAnswer) {
+            // A time-out, a broken connection, 429 or 503: all are allowed at any time.
+        }
+        Thread.sleep(RETRY_PAUSE);
+        return Optional.empty();
+    }
+
+    private <T> T exchange(int node, Request request, Parser<T> parser) throws IOException, InterruptedException {
+        Duration limit = request.slow() ? timeout.multipliedBy(4) : timeout;
+        HttpRequest.Builder builder = request.builder()
+                .copy()
+                .uri(urls.get(node).resolve(request.path()))
+                .timeout(limit);
+        if (token != null) {
+            builder.header("Authorization", "Bearer " + token);
+        }
+        long startUs = Clock.nowUs();
+        HttpResponse<InputStream> response = client.send(builder.build(), HttpResponse.BodyHandlers.ofInputStream());
+        try {
+            var reply = new Reply(node, startUs, response, limit);
+            if (reply.status() == 429 || reply.status() == 503) {
+                Reply.require(!reply.header("Retry-After").isEmpty(), reply.status() + " without Retry-After");
+                throw new IOException(reply.problem().toString());
+            }
+            return parser.parse(reply);
+        } catch (UncheckedIOException e) {
+            throw e.getCause() == null ? new IOException(e) : e.getCause();
+        } finally {
+            IOUtils.closeQuietly(response.body());
+        }
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+    }
+}

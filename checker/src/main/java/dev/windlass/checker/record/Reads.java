@@ -1,0 +1,203 @@
+package dev.windlass.checker.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.ReadKind;
+import dev.windlass.checker.history.Result;
+import dev.windlass.checker.record.Nodes.Request;
+import dev.windlass.checker.traffic.Accounts;
+import dev.windlass.checker.traffic.Traffic;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URLEncoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Makes each kind of read, about accounts of its own choice, and records the answer. One client uses one instance. */
+final class Reads {
+    private static final int MEMBER_PAGES = 4;
+
+    private record Answer(@Nullable Long window, Result result) {}
+
+    /** A request, the accounts that it may answer with a 404, and how to understand a 200. */
+    private record Question(Request request, int[] accounts, Nodes.Parser<Answer> parser) {}
+
+    private final Nodes nodes;
+    private final Consumer<Event> history;
+    private final IntSupplier population;
+    private final SplittableRandom random;
+
+    Reads(Nodes nodes, Consumer<Event> history, IntSupplier population, SplittableRandom random) {
+        this.nodes = nodes;
+        this.history = history;
+        this.population = population;
+        this.random = random;
+    }
+
+    /** Reads {@code window}, or the latest if null, and returns whether the node showed it. */
+    boolean read(int node, ReadKind kind, @Nullable Long window) throws InterruptedException {
+        String at = window == null ? "" : "window=" + window;
+        String windowPath = "/v1/windows/" + (window == null ? "latest" : window);
+        Question question =
+                switch (kind) {
+                    case WINDOW -> json(Request.get(windowPath + (window == null ? "" : "?wait=1s")), Replies::summary);
+                    case ACCOUNT -> account(at);
+                    case LOOKUP -> lookup(at);
+                    case LABELS -> labels(at);
+                    case LINKS -> export(windowPath + "/links", reply -> new Answer(window, Replies.links(reply)));
+                    case MERGES -> export(windowPath + "/merges", reply -> new Answer(window, Replies.merges(reply)));
+                    case MEMBERS -> members(at);
+                    case TOP -> top(at);
+                    case PATH -> path(at);
+                    case EVENTS -> throw new IllegalArgumentException("events are followed, not read");
+                };
+        var read = nodes.ask(node, question.request(), reply -> {
+            Answer answer = answer(question, reply);
+            return new Event.Read(kind, reply.call(), window, answer.window(), answer.result());
+        });
+        read.ifPresent(history);
+        return read.map(Event.Read::named).isPresent();
+    }
+
+    /** Follows the events after window {@code last}, moving it along, until the stream breaks. */
+    void followEvents(int node, AtomicLong last) throws InterruptedException {
+        Request request = Request.get("/v1/events").with("Last-Event-ID", last.toString());
+        var _ = nodes.ask(node, request.patiently(), reply -> {
+            var lines = new BufferedReader(new InputStreamReader(reply.content(), UTF_8));
+            String data = "";
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                if (line.startsWith("data:")) {
+                    data += line.substring("data:".length());
+                } else if (line.isEmpty() && !data.isEmpty()) {
+                    JsonNode event = JsonMapper.shared().readTree(data);
+                    long named = Replies.number(event, "window");
+                    history.accept(
+                            new Event.Read(ReadKind.EVENTS, reply.call(), last.get() + 1, named, Replies.summary(event)));
+                    last.set(named);
+                    data = "";
+                }
+            }
+            return true;
+        });
+    }
+
+    private static Answer answer(Question question, Reply reply) throws IOException, InterruptedException {
+        if (reply.status() != 404 && reply.status() != 410) {
+            return question.parser().parse(reply);
+        }
+        JsonNode problem = reply.problem();
+        if (reply.status() == 410) {
+            return new Answer(null, new Result.Gone());
+        }
+        return question.accounts().length > 0 && problem.hasNonNull("window")
+                ? new Answer(Replies.number(problem, "window"), new Result.Unseen(question.accounts()))
+                : new Answer(null, new Result.NotPublished());
+    }
+
+    private Question account(String at) {
+        int[] asked = {anyAccount()};
+        Request request = Request.get("/v1/accounts/" + escapedId(asked[0]) + "?" + at);
+        return json(request, json -> Replies.labelled(asked, List.of(json)), asked);
+    }
+
+    private Question lookup(String at) {
+        int[] asked = IntStream.generate(this::anyAccount)
+                .limit(random.nextInt(1, 200))
+                .toArray();
+        List<String> ids = Arrays.stream(asked).mapToObj(Accounts::id).toList();
+        return json(
+                Request.postJson("/v1/lookup?" + at, Map.of("accounts", ids)),
+                json -> Replies.labelled(asked, json.required("results").valueStream().toList()));
+    }
+
+    private Question labels(String at) {
+        return export("/v1/labels?" + at, reply -> {
+            Result labels = Replies.labels(reply);
+            return new Answer(Long.valueOf(reply.header("Windlass-Window")), labels);
+        });
+    }
+
+    private Question top(String at) {
+        boolean byGrowth = random.nextBoolean();
+        int limit = random.nextInt(1, 30);
+        int maxSize = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(1, 100);
+        String path = "/v1/components?by=" + (byGrowth ? "growth" : "size") + "&limit=" + limit
+                + (maxSize == Integer.MAX_VALUE ? "" : "&max_size=" + maxSize) + "&" + at;
+        return json(Request.get(path), json -> {
+            var components = json.required("components").valueStream().map(Replies::ranked);
+            return new Result.Top(byGrowth, limit, maxSize, components.toList());
+        });
+    }
+
+    private Question path(String at) {
+        int from = anyAccount();
+        int to = random.nextBoolean() ? from ^ random.nextInt(1, Traffic.RING) : anyAccount();
+        Request request = Request.get("/v1/path?from=" + escapedId(from) + "&to=" + escapedId(to) + "&" + at);
+        return json(request, json -> Replies.path(from, to, json), from, to);
+    }
+
+    /** Later pages come from other nodes and name no window of their own unless the first did: the cursor must. */
+    private Question members(String at) {
+        int account = anyAccount();
+        String path = "/v1/components/" + escapedId(account) + "/members?limit=" + random.nextInt(3, 40) + "&" + at;
+        return new Question(Request.get(path), new int[] {account}, reply -> {
+            JsonNode first = reply.json();
+            var members = new IntArrayList();
+            JsonNode page = first;
+            for (int pages = 1; ; pages++) {
+                Reply.require(page.required("window").equals(first.required("window")), "pages of two windows");
+                page.required("members").forEach(id -> members.add(Replies.account(id)));
+                if (page.required("next").isNull() || pages == MEMBER_PAGES) {
+                    break;
+                }
+                Request next = Request.get(path + "&cursor=" + escaped(page.required("next").stringValue()));
+                page = nodes.ask(nodes.any(), next, Reply::json).orElseThrow(() -> new IOException("no next page"));
+            }
+            var result = new Result.Members(
+                    account,
+                    Replies.account(first.required("label")),
+                    Replies.number(first, "size"),
+                    members.toIntArray(),
+                    page.required("next").isNull());
+            return new Answer(Replies.number(first, "window"), result);
+        });
+    }
+
+    private static Question json(Request request, Function<JsonNode, Result> result, int... accounts) {
+        return new Question(request, accounts, reply -> {
+            JsonNode json = reply.json();
+            return new Answer(Replies.number(json, "window"), result.apply(json));
+        });
+    }
+
+    private static Question export(String path, Nodes.Parser<Answer> parser) {
+        return new Question(Request.get(path).patiently(), new int[0], parser);
+    }
+
+    /** Reads trail the writers by some windows, so most draws are among accounts that are already published. */
+    private int anyAccount() {
+        int accounts = population.getAsInt();
+        return Traffic.chooseAccount(random, random.nextInt(accounts / 2, accounts));
+    }
+
+    private static String escapedId(int account) {
+        return escaped(Accounts.id(account));
+    }
+
+    private static String escaped(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+}

@@ -1,0 +1,121 @@
+package dev.windlass.checker.record;
+
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.Run;
+import dev.windlass.checker.record.Nodes.Request;
+import dev.windlass.checker.traffic.Traffic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** Loads an empty cluster while faults happen, waits for it to settle, and reads its past once more. */
+public final class Recorder {
+    /** What happens under load. The load ends when it returns. */
+    public interface Ordeal {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final Nodes nodes;
+    private final Run run;
+    private final Traffic traffic;
+    private final Consumer<Event> history;
+    private final Duration patience;
+
+    /** The cluster gets {@code patience} to start, and as long for each step of settling. */
+    public Recorder(Nodes nodes, Run run, Consumer<Event> history, Duration patience) {
+        this.nodes = nodes;
+        this.run = run;
+        this.traffic = run.traffic();
+        this.history = history;
+        this.patience = patience;
+    }
+
+    public void record(int linksPerSecond, Ordeal ordeal) throws IOException, InterruptedException {
+        try (var tasks = new Tasks()) {
+            var writers = new Writers(nodes, traffic, history);
+            if (run.clock() == Run.Clock.MANUAL) {
+                tasks.start(() -> driveWatermark(writers));
+            }
+            long firstWindow = awaitEmptyWindow(tasks);
+            history.accept(new Event.Began(firstWindow));
+            var readers = new Readers(nodes, run, history, writers::population, firstWindow);
+            writers.start(tasks, linksPerSecond);
+            readers.start(tasks);
+
+            ordeal.run();
+
+            writers.stopProducing();
+            long lastWindow = traffic.window(Clock.nowMs());
+            Duration lastWindowLimit = patience.plusMillis(traffic.windowMs() + traffic.graceMs());
+            if (!Clock.await(patience, writers::drained)) {
+                stalled("the queued batches got no verdict");
+            } else if (!Clock.await(lastWindowLimit, () -> readers.haveAudited(lastWindow))) {
+                stalled("the windows up to " + lastWindow + " could not all be read");
+            } else {
+                var done = new AtomicBoolean();
+                tasks.start(() -> {
+                    readers.reread(lastWindow);
+                    done.set(true);
+                });
+                if (!Clock.await(patience.multipliedBy(2), done::get)) {
+                    stalled("the past could not be read again");
+                }
+            }
+            history.accept(new Event.Ended(Clock.nowUs(), lastWindow));
+        }
+    }
+
+    private void stalled(String problem) {
+        history.accept(new Event.Stalled(Clock.nowUs(), problem + " after the last fault"));
+    }
+
+    private long awaitEmptyWindow(Tasks tasks) throws IOException, InterruptedException {
+        var first = new AtomicReference<JsonNode>();
+        tasks.start(() -> first.set(nodes.askUntilAnswered(Request.get("/v1/windows/latest"), reply -> {
+            if (reply.status() == 404) {
+                throw new IOException("nothing is published yet");
+            }
+            return reply.json();
+        })));
+        var _ = Clock.await(patience.plusMillis(traffic.windowMs() + traffic.graceMs()), () -> first.get() != null);
+        JsonNode window = first.get();
+        if (window == null) {
+            throw new IOException("no node showed a published window: check the URLs, the token and --clock");
+        }
+        long lengthMs = Replies.number(window, "end") - Replies.number(window, "start");
+        if (lengthMs != traffic.windowMs()) {
+            throw new IOException("the cluster's windows last " + lengthMs + "ms: give that as --window");
+        }
+        if (Replies.number(window, "accounts") != 0) {
+            throw new IOException("the cluster already holds accounts, and the checker must know every link");
+        }
+        return Replies.number(window, "window");
+    }
+
+    /** Keeps the manual clock a grace behind the checker's, and, as a careful producer does, behind unanswered links. */
+    private void driveWatermark(Writers writers) throws InterruptedException {
+        long movedToMs = 0;
+        while (true) {
+            long limitMs = Math.min(Clock.nowMs() - traffic.graceMs(), writers.settledBeforeMs());
+            long timeMs = traffic.window(limitMs) * traffic.windowMs();
+            if (timeMs > movedToMs) {
+                moveWatermark(timeMs);
+                moveWatermark(movedToMs); // A stale repeat must be harmless.
+                movedToMs = timeMs;
+            }
+            Thread.sleep(20);
+        }
+    }
+
+    private void moveWatermark(long timeMs) throws InterruptedException {
+        history.accept(new Event.Watermark(timeMs, Clock.nowUs(), false));
+        history.accept(nodes.askUntilAnswered(Request.postJson("/v1/watermark", Map.of("time", timeMs)), reply -> {
+            Reply.require(reply.status() / 100 == 2, "status " + reply.status());
+            return new Event.Watermark(timeMs, Clock.nowUs(), true);
+        }));
+    }
+}

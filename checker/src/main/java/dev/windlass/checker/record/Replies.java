@@ -1,0 +1,111 @@
+package dev.windlass.checker.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.checker.history.Digest;
+import dev.windlass.checker.history.Result;
+import dev.windlass.checker.traffic.Accounts;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import tools.jackson.databind.JsonNode;
+
+/** Turns the bodies of reads into results. A missing or mistyped field throws. */
+final class Replies {
+    private Replies() {}
+
+    static long number(JsonNode json, String field) {
+        return json.required(field).longValue();
+    }
+
+    static int account(JsonNode id) {
+        return id.isNull() ? Accounts.NONE : Accounts.number(id.stringValue());
+    }
+
+    static Result summary(JsonNode json) {
+        return new Result.Summary(
+                number(json, "start"),
+                number(json, "end"),
+                number(json, "links"),
+                number(json, "accounts"),
+                number(json, "components"));
+    }
+
+    static Result labelled(int[] asked, List<JsonNode> rows) {
+        Reply.require(rows.size() == asked.length, "not one result for each account asked");
+        int[] labels = new int[asked.length];
+        long[] sizes = new long[asked.length];
+        for (int i = 0; i < asked.length; i++) {
+            Reply.require(account(rows.get(i).required("account")) == asked[i], "not the accounts asked, in order");
+            labels[i] = account(rows.get(i).required("label"));
+            sizes[i] = number(rows.get(i), "size");
+        }
+        return new Result.Labelled(asked, labels, sizes);
+    }
+
+    static Result.Ranked ranked(JsonNode json) {
+        return new Result.Ranked(account(json.required("label")), number(json, "size"), number(json, "growth"));
+    }
+
+    static Result path(int from, int to, JsonNode json) {
+        JsonNode links = json.required("links");
+        return new Result.Path(
+                from,
+                to,
+                json.required("connected").booleanValue(),
+                links.isNull() ? null : links.valueStream().map(Replies::hop).toList());
+    }
+
+    private static Result.Hop hop(JsonNode json) {
+        return new Result.Hop(
+                account(json.required("src")),
+                account(json.required("dst")),
+                number(json, "time"),
+                json.hasNonNull("kind") ? json.required("kind").stringValue() : "");
+    }
+
+    static Result labels(Reply reply) throws IOException {
+        return export(
+                reply,
+                List.of("account", "label"),
+                row -> Digest.labelled(Digest.member(Accounts.number(row.get(0))), Accounts.number(row.get(1))));
+    }
+
+    static Result links(Reply reply) throws IOException {
+        return export(
+                reply,
+                List.of("src", "dst", "time", "kind"),
+                row -> Digest.link(
+                        Accounts.number(row.get(0)),
+                        Accounts.number(row.get(1)),
+                        Long.parseLong(row.get(2)),
+                        row.get(3)));
+    }
+
+    static Result merges(Reply reply) throws IOException {
+        return export(
+                reply,
+                List.of("old_label", "label", "size"),
+                row -> Digest.merge(
+                        Accounts.number(row.get(0)), Accounts.number(row.get(1)), Long.parseLong(row.get(2))));
+    }
+
+    private static Result export(Reply reply, List<String> header, ToLongFunction<CSVRecord> hash) throws IOException {
+        try (CSVParser csv = CSVParser.parse(reply.content(), UTF_8, CSVFormat.RFC4180)) {
+            Iterator<CSVRecord> rows = csv.iterator();
+            Reply.require(rows.hasNext() && rows.next().toList().equals(header), "the header is not " + header);
+            long count = 0;
+            long sum = 0;
+            for (; rows.hasNext(); count++) {
+                CSVRecord row = rows.next();
+                Reply.require(row.size() == header.size(), "a row does not match the header");
+                sum += hash.applyAsLong(row);
+            }
+            return new Result.Export(new Digest(count, sum));
+        }
+    }
+}

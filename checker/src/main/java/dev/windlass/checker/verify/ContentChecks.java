@@ -1,0 +1,180 @@
+package dev.windlass.checker.verify;
+
+import dev.windlass.checker.history.Digest;
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.History;
+import dev.windlass.checker.history.ReadKind;
+import dev.windlass.checker.history.Result;
+import dev.windlass.checker.traffic.Accounts;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Replays the accepted links window by window, and compares every read that named a window with the right answer. */
+final class ContentChecks {
+    private static final int LONGEST_PATH = 10_000;
+
+    private final History history;
+    private final Violations violations;
+    private final Components truth = new Components();
+
+    /** Links that some path cited and that the replay has not yet come to. */
+    private final LongSet citedLinks = new LongOpenHashSet();
+
+    private long linkCount;
+    private long linkHashes;
+
+    ContentChecks(History history, Violations violations) {
+        this.history = history;
+        this.violations = violations;
+    }
+
+    /** Returns the windows of the reads that were compared, by kind. */
+    Map<ReadKind, List<Long>> check(Ledger ledger) {
+        var readsByWindow = new TreeMap<Long, List<Event.Read>>();
+        ledger.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
+        for (Event.Read read : history.all(Event.Read.class)) {
+            if (read.named() != null) {
+                readsByWindow.computeIfAbsent(read.named(), _ -> new ArrayList<>()).add(read);
+            }
+            if (read.result() instanceof Result.Path path && path.links() != null) {
+                path.links().forEach(hop -> citedLinks.add(hop.hash()));
+            }
+        }
+        var compared = new EnumMap<ReadKind, List<Long>>(ReadKind.class);
+        readsByWindow.headMap(ledger.firstDoubtfulWindow()).forEach((window, reads) -> {
+            replay(ledger, window);
+            for (Event.Read read : reads) {
+                check(read, window);
+                compared.computeIfAbsent(read.kind(), _ -> new ArrayList<>()).add(window);
+            }
+        });
+        return compared;
+    }
+
+    private void replay(Ledger ledger, long window) {
+        truth.beginWindow();
+        linkCount = 0;
+        linkHashes = 0;
+        ledger.replay(window, (src, dst, timeMs, kind) -> {
+            long hash = Digest.link(src, dst, timeMs, kind);
+            truth.link(src, dst);
+            citedLinks.remove(hash);
+            linkCount++;
+            linkHashes += hash;
+        });
+    }
+
+    private void check(Event.Read read, long window) {
+        switch (read.result()) {
+            case Result.Summary summary -> checkSummary(read, window, summary);
+            case Result.Labelled rows -> checkRows(read, rows);
+            case Result.Export(Digest digest) -> checkExport(read, digest);
+            case Result.Members members -> checkMembers(read, members);
+            case Result.Top top -> checkTop(read, top);
+            case Result.Path path -> checkPath(read, path);
+            case Result.Unseen(int[] accounts) ->
+                expect(read, "seen", false, Arrays.stream(accounts).allMatch(truth::isSeen));
+            case Result.NotPublished _, Result.Gone _ -> throw new IllegalArgumentException("a refusal names no window");
+        }
+    }
+
+    private void checkSummary(Event.Read read, long window, Result.Summary summary) {
+        long lengthMs = history.run().traffic().windowMs();
+        expect(Promise.ONE_WINDOW, read, "start", summary.startMs(), window * lengthMs);
+        expect(Promise.ONE_WINDOW, read, "end", summary.endMs(), (window + 1) * lengthMs);
+        expect(Promise.EXACT_LINKS, read, "links", summary.links(), linkCount);
+        expect(read, "accounts", summary.accounts(), truth.accounts());
+        expect(read, "components", summary.components(), truth.count());
+    }
+
+    private void checkRows(Event.Read read, Result.Labelled rows) {
+        for (int i = 0; i < rows.accounts().length; i++) {
+            checkLabel(read, rows.accounts()[i], rows.labels()[i], rows.sizes()[i]);
+        }
+    }
+
+    private void checkLabel(Event.Read read, int account, int label, long size) {
+        if (label != truth.label(account) || size != truth.size(account)) {
+            expect(
+                    read,
+                    "label/size of " + Accounts.describe(account),
+                    Accounts.describe(label) + "/" + size,
+                    Accounts.describe(truth.label(account)) + "/" + truth.size(account));
+        }
+    }
+
+    private void checkExport(Event.Read read, Digest digest) {
+        switch (read.kind()) {
+            case LINKS -> expect(Promise.EXACT_LINKS, read, "export", digest, new Digest(linkCount, linkHashes));
+            case MERGES -> expect(read, "export", digest, truth.merges());
+            default -> expect(read, "export", digest, truth.labels());
+        }
+    }
+
+    private void checkMembers(Event.Read read, Result.Members page) {
+        checkLabel(read, page.account(), page.label(), page.size());
+        long listed = page.members().length;
+        long belonging = Arrays.stream(page.members())
+                .distinct()
+                .filter(member -> truth.label(member) == page.label())
+                .count();
+        expect(read, "distinct true members among those listed", belonging, listed);
+        if (page.complete()) {
+            expect(read, "members listed", listed, page.size());
+        }
+    }
+
+    /** Ties may be broken in any way, so each row must be true and the ranked figures must be the greatest. */
+    private void checkTop(Event.Read read, Result.Top top) {
+        List<Result.Ranked> rows = top.components();
+        for (Result.Ranked row : rows) {
+            checkLabel(read, row.label(), row.label(), row.size());
+            expect(read, "growth of " + Accounts.describe(row.label()), row.growth(), (long) truth.growth(row.label()));
+            expect(read, "within max_size", row.size() <= top.maxSize(), true);
+        }
+        expect(read, "distinct labels", rows.stream().map(Result.Ranked::label).distinct().count(), (long) rows.size());
+        int[] ranked = rows.stream()
+                .mapToInt(row -> (int) (top.byGrowth() ? row.growth() : row.size()))
+                .filter(figure -> figure > 0)
+                .toArray();
+        int[] greatest = top.byGrowth()
+                ? truth.topGrowths(top.limit(), top.maxSize())
+                : truth.topSizes(top.limit(), top.maxSize());
+        expect(read, top.byGrowth() ? "growths" : "sizes", Arrays.toString(ranked), Arrays.toString(greatest));
+    }
+
+    private void checkPath(Event.Read read, Result.Path path) {
+        boolean connected = truth.isSeen(path.from()) && truth.label(path.from()) == truth.label(path.to());
+        expect(read, "connected", path.connected(), connected);
+        List<Result.Hop> hops = path.links();
+        if (hops == null) {
+            expect(read, "large enough for links to be null", connected && truth.size(path.from()) > LONGEST_PATH, true);
+            return;
+        }
+        int at = path.from();
+        for (Result.Hop hop : hops) {
+            if (citedLinks.contains(hop.hash())) {
+                violations.add(Promise.EXACT_LINKS, hop + " was not accepted by then: " + OrderChecks.describe(read));
+            }
+            at = hop.src() == at ? hop.dst() : hop.dst() == at ? hop.src() : Accounts.NONE;
+        }
+        expect(read, "the path's end", Accounts.describe(at), Accounts.describe(connected ? path.to() : path.from()));
+    }
+
+    private <T> void expect(Event.Read read, String what, T got, T right) {
+        expect(Promise.EXACT_COMPONENTS, read, what, got, right);
+    }
+
+    private <T> void expect(Promise promise, Event.Read read, String what, T got, T right) {
+        if (!Objects.equals(got, right)) {
+            violations.add(promise, "%s: got %s, not %s: %s".formatted(what, got, right, OrderChecks.describe(read)));
+        }
+    }
+}

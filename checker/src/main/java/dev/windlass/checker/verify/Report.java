@@ -1,0 +1,68 @@
+package dev.windlass.checker.verify;
+
+import dev.windlass.checker.history.ReadKind;
+import java.util.Map;
+
+/**
+ * What a run checked and found.
+ *
+ * @param links by verdict
+ * @param reads those that were compared with the right answer
+ */
+public record Report(
+        Map<String, Long> faults,
+        Map<String, Long> links,
+        Map<ReadKind, Long> reads,
+        long windows,
+        long repeatedVerdicts,
+        long reusedKeys,
+        long overdueStatuses,
+        int outages,
+        long linksQueuedInOutages,
+        double timelyRejectedShare,
+        Spread publishLag,
+        Spread timeToVerdict,
+        Violations violations) {
+
+    public boolean passed() {
+        return violations.broken().isEmpty();
+    }
+
+    @Override
+    public String toString() {
+        return """
+                faults             %,d %s
+                links              %,d %s
+                reads compared     %,d %s
+                windows            %,d
+                keys               %,d verdicts repeated, %,d other bodies
+                overdue statuses   %,d
+                outages of ingest  %,d, with %,d timely links queued
+                timely links       %.3f%% rejected
+                publish lag        %s
+                time to a verdict  %s
+                %s%s"""
+                .formatted(
+                        total(faults),
+                        faults,
+                        total(links),
+                        links,
+                        total(reads),
+                        reads,
+                        windows,
+                        repeatedVerdicts,
+                        reusedKeys,
+                        overdueStatuses,
+                        outages,
+                        linksQueuedInOutages,
+                        100 * timelyRejectedShare,
+                        publishLag,
+                        timeToVerdict,
+                        violations,
+                        passed() ? "PASSED" : "FAILED");
+    }
+
+    static long total(Map<?, Long> counts) {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
+    }
+}

@@ -1,0 +1,138 @@
+package dev.windlass.checker.verify;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.History;
+import dev.windlass.checker.history.ReadKind;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs every check over a history, and then checks that they had enough to look at. */
+public final class Verifier {
+    private final History history;
+    private final Limits limits;
+    private final Timeline timeline;
+    private final Violations violations = new Violations();
+
+    private Verifier(History history, Limits limits) {
+        this.history = history;
+        this.limits = limits;
+        this.timeline = new Timeline(history, limits.clockError());
+    }
+
+    public static Report verify(History history, Limits limits) {
+        return new Verifier(history, limits).run();
+    }
+
+    private Report run() {
+        var ledger = new Ledger(history.run().traffic());
+        var outages = new Outages(history);
+        VerdictChecks.Tally verdicts = new VerdictChecks(history, timeline, outages, violations).check(ledger);
+        long overdueStatuses = new OrderChecks(timeline, violations).check(history);
+        Map<ReadKind, List<Long>> compared = new ContentChecks(history, violations).check(ledger);
+        history.all(Event.Malformed.class).forEach(reply -> violations.add(Promise.PROTOCOL, reply.toString()));
+        for (Event.Stalled stall : history.all(Event.Stalled.class)) {
+            violations.add(Promise.PROGRESS, Instant.ofEpochMilli(stall.atUs() / 1000) + " " + stall.problem());
+        }
+
+        long[] windows = windowsUnderLoad();
+        var reads = new EnumMap<ReadKind, Long>(ReadKind.class);
+        compared.forEach((kind, read) -> reads.put(kind, (long) read.size()));
+        var report = new Report(
+                history.all(Event.Fault.class).stream().collect(groupingBy(Event.Fault::kind, TreeMap::new, counting())),
+                verdicts.links,
+                reads,
+                windows.length,
+                verdicts.repeatedVerdicts,
+                history.all(Event.KeyReused.class).size(),
+                overdueStatuses,
+                outages.count(),
+                verdicts.queuedInOutage,
+                verdicts.timelyRejected / (double) Math.max(1, verdicts.timely),
+                publishLag(windows),
+                Spread.of(history.all(Event.Answered.class).stream()
+                        .map(answer -> new Spread.Wait(answer.call().startUs(), answer.call().endUs()))),
+                violations);
+        checkLimits(report);
+        checkCoverage(report, windows, compared);
+        return report;
+    }
+
+    private long[] windowsUnderLoad() {
+        List<Event.Began> began = history.all(Event.Began.class);
+        List<Event.Ended> ended = history.all(Event.Ended.class);
+        if (began.isEmpty() || ended.isEmpty()) {
+            violations.add(Promise.COVERAGE, "the recorder did not run to its end");
+            return new long[0];
+        }
+        return LongStream.rangeClosed(began.getFirst().window() + 1, ended.getFirst().window())
+                .toArray();
+    }
+
+    private Spread publishLag(long[] windows) {
+        var lags = new ArrayList<Spread.Wait>();
+        for (long window : windows) {
+            timeline.shown()
+                    .reachedUs(window)
+                    .ifPresentOrElse(
+                            shownUs -> lags.add(new Spread.Wait(timeline.dueUs(window).orElse(shownUs), shownUs)),
+                            () -> violations.add(Promise.PROGRESS, "window " + window + " was never published"));
+        }
+        return Spread.of(lags.stream());
+    }
+
+    private void checkLimits(Report report) {
+        checkWorst("publish lag", report.publishLag(), limits.maxLag());
+        checkWorst("time to a verdict", report.timeToVerdict(), limits.maxVerdict());
+        if (report.timelyRejectedShare() > limits.maxLateShare()) {
+            violations.add(Promise.PROGRESS, "the share of timely links rejected is over " + limits.maxLateShare());
+        }
+    }
+
+    private void checkWorst(String what, Spread spread, @Nullable Duration limit) {
+        if (limit != null && spread.worstUs() > limit.toMillis() * 1000) {
+            violations.add(Promise.PROGRESS, "the worst " + what + " is over " + limit.toMillis() + " ms");
+        }
+    }
+
+    private void checkCoverage(Report report, long[] windows, Map<ReadKind, List<Long>> compared) {
+        atLeast("accepted links", report.links().getOrDefault(VerdictChecks.ACCEPTED, 0L), limits.minLinks());
+        atLeast("windows", report.windows(), limits.minWindows());
+        atLeast("faults", Report.total(report.faults()), limits.minFaults());
+        atLeast("repeated verdicts", report.repeatedVerdicts(), 1);
+        atLeast("keys with another body", report.reusedKeys(), 1);
+        for (String reason : List.of("late", "future", "invalid")) {
+            atLeast(reason + " links", report.links().getOrDefault(reason, 0L), 1);
+        }
+        for (ReadKind kind : history.run().reads()) {
+            var windowsRead = Set.copyOf(compared.getOrDefault(kind, List.of()));
+            atLeast("windows read as " + kind, windowsRead.size(), 1);
+            if (kind.coversEveryWindow()) {
+                long read = LongStream.of(windows).filter(windowsRead::contains).count();
+                atLeast("windows under load read as " + kind, read, windows.length);
+            }
+        }
+        long nodesRead = history.all(Event.Read.class).stream()
+                .filter(read -> read.named() != null)
+                .map(read -> read.call().node())
+                .distinct()
+                .count();
+        atLeast("nodes that answered a read", nodesRead, history.run().urls().size());
+    }
+
+    private void atLeast(String what, long count, long least) {
+        if (count < least) {
+            violations.add(Promise.COVERAGE, "%s: %,d, but a pass needs %,d".formatted(what, count, least));
+        }
+    }
+}
