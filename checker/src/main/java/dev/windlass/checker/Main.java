@@ -102,7 +102,12 @@ public final class Main {
             try (var history = new HistoryFile(file, run);
                     var nodes = new Nodes(run.urls(), load.timeout, null, history::add)) {
                 var faults = new Injector(
-                        cluster, nodes, load.seed, history::add, command.commandLine().getErr(), load.patience);
+                        cluster,
+                        nodes,
+                        load.seed,
+                        history::add,
+                        command.commandLine().getErr(),
+                        load.patience);
                 new Recorder(nodes, run, history::add, load.patience)
                         .record(load.linksPerSecond, () -> scenario.run(faults, run.traffic(), load.duration));
             }
@@ -121,7 +126,8 @@ public final class Main {
             @Mixin LimitOptions limits)
             throws IOException, InterruptedException {
         load.validate();
-        if (!urls.stream().allMatch(url -> url.getHost() != null && url.toString().matches("https?://.*"))) {
+        if (!urls.stream()
+                .allMatch(url -> url.getHost() != null && url.toString().matches("https?://.*"))) {
             throw new IllegalArgumentException("each of --urls must look like http://HOST:PORT");
         }
         Run run = load.run(urls);

@@ -57,7 +57,8 @@ public final class Injector {
         int drawn = random.nextInt(nodes.count());
         if (random.nextBoolean()) {
             for (int node : allNodes()) {
-                var status = nodes.status(node).filter(json -> json.path("coordinator").isInt());
+                var status = nodes.status(node)
+                        .filter(json -> json.path("coordinator").isInt());
                 if (status.isPresent()) {
                     int coordinator = status.get().required("coordinator").intValue();
                     say("the coordinator is node " + coordinator);
@@ -132,7 +133,8 @@ public final class Injector {
     }
 
     /** A node with a damaged file may stop loudly, once. It then gets an empty disk, as it would from an operator. */
-    private void awaitFullyReplicated(List<Integer> damaged) throws IOException, InterruptedException, StalledException {
+    private void awaitFullyReplicated(List<Integer> damaged)
+            throws IOException, InterruptedException, StalledException {
         var mayStop = new ArrayList<>(damaged);
         long deadlineMs = Clock.nowMs() + patience.toMillis();
         while (!isFullyReplicated()) {

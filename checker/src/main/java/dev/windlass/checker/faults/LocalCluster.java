@@ -58,7 +58,10 @@ public final class LocalCluster implements AutoCloseable {
             nodes.add(new Node(
                     URI.create(node.required("url").stringValue()),
                     Path.of(node.required("data").stringValue()),
-                    node.required("command").valueStream().map(JsonNode::stringValue).toList()));
+                    node.required("command")
+                            .valueStream()
+                            .map(JsonNode::stringValue)
+                            .toList()));
         }
     }
 
@@ -83,7 +86,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     void start(int node) throws IOException {
-        processes.set(node, spawn(nodes.get(node).command(), "node-" + node + ".log").toHandle());
+        processes.set(
+                node, spawn(nodes.get(node).command(), "node-" + node + ".log").toHandle());
     }
 
     void pause(int node) throws IOException, InterruptedException {

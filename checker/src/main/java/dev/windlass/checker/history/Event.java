@@ -33,7 +33,12 @@ public sealed interface Event {
      * @param asked the window asked for, or null for the latest
      * @param named the window that the reply named, or null if it refused
      */
-    record Read(ReadKind kind, Call call, @Nullable Long asked, @Nullable Long named, Result result) implements Event {}
+    record Read(
+            ReadKind kind,
+            Call call,
+            @Nullable Long asked,
+            @Nullable Long named,
+            Result result) implements Event {}
 
     /** A node's status; {@code blocker} is empty if it named nothing that blocks the next window. */
     record Status(Call call, boolean ready, @Nullable Long published, String blocker) implements Event {}

@@ -27,7 +27,8 @@ public final class HistoryFile implements Closeable {
     public static History read(Path file) throws IOException {
         try (BufferedReader in = Files.newBufferedReader(file)) {
             if (!FORMAT.equals(in.readLine())) {
-                throw new IOException(file + " does not start with '" + FORMAT + "', the only format this version reads");
+                throw new IOException(
+                        file + " does not start with '" + FORMAT + "', the only format this version reads");
             }
             Run run = JsonMapper.shared().readValue(in.readLine(), Run.class);
             return new History(

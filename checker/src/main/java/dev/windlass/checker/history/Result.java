@@ -30,7 +30,8 @@ public sealed interface Result {
 
     record Ranked(int label, long size, long growth) {}
 
-    record Path(int from, int to, boolean connected, @Nullable List<Hop> links) implements Result {}
+    record Path(
+            int from, int to, boolean connected, @Nullable List<Hop> links) implements Result {}
 
     record Hop(int src, int dst, long timeMs, String kind) {
         public long hash() {

@@ -89,8 +89,10 @@ final class Readers {
     }
 
     private void pollStatus(Tasks tasks, int node) {
-        tasks.repeat(500, () -> nodes.ask(node, Request.get("/v1/status"), Readers::status)
-                .ifPresent(history));
+        tasks.repeat(
+                500,
+                () -> nodes.ask(node, Request.get("/v1/status"), Readers::status)
+                        .ifPresent(history));
     }
 
     private static Event.Status status(Reply reply) throws IOException {

@@ -51,19 +51,18 @@ final class Reads {
     boolean read(int node, ReadKind kind, @Nullable Long window) throws InterruptedException {
         String at = window == null ? "" : "window=" + window;
         String windowPath = "/v1/windows/" + (window == null ? "latest" : window);
-        Question question =
-                switch (kind) {
-                    case WINDOW -> json(Request.get(windowPath + (window == null ? "" : "?wait=1s")), Replies::summary);
-                    case ACCOUNT -> account(at);
-                    case LOOKUP -> lookup(at);
-                    case LABELS -> labels(at);
-                    case LINKS -> export(windowPath + "/links", reply -> new Answer(window, Replies.links(reply)));
-                    case MERGES -> export(windowPath + "/merges", reply -> new Answer(window, Replies.merges(reply)));
-                    case MEMBERS -> members(at);
-                    case TOP -> top(at);
-                    case PATH -> path(at);
-                    case EVENTS -> throw new IllegalArgumentException("events are followed, not read");
-                };
+        Question question = switch (kind) {
+            case WINDOW -> json(Request.get(windowPath + (window == null ? "" : "?wait=1s")), Replies::summary);
+            case ACCOUNT -> account(at);
+            case LOOKUP -> lookup(at);
+            case LABELS -> labels(at);
+            case LINKS -> export(windowPath + "/links", reply -> new Answer(window, Replies.links(reply)));
+            case MERGES -> export(windowPath + "/merges", reply -> new Answer(window, Replies.merges(reply)));
+            case MEMBERS -> members(at);
+            case TOP -> top(at);
+            case PATH -> path(at);
+            case EVENTS -> throw new IllegalArgumentException("events are followed, not read");
+        };
         var read = nodes.ask(node, question.request(), reply -> {
             Answer answer = answer(question, reply);
             return new Event.Read(kind, reply.call(), window, answer.window(), answer.result());
@@ -84,8 +83,8 @@ final class Reads {
                 } else if (line.isEmpty() && !data.isEmpty()) {
                     JsonNode event = JsonMapper.shared().readTree(data);
                     long named = Replies.number(event, "window");
-                    history.accept(
-                            new Event.Read(ReadKind.EVENTS, reply.call(), last.get() + 1, named, Replies.summary(event)));
+                    history.accept(new Event.Read(
+                            ReadKind.EVENTS, reply.call(), last.get() + 1, named, Replies.summary(event)));
                     last.set(named);
                     data = "";
                 }
@@ -120,7 +119,8 @@ final class Reads {
         List<String> ids = Arrays.stream(asked).mapToObj(Accounts::id).toList();
         return json(
                 Request.postJson("/v1/lookup?" + at, Map.of("accounts", ids)),
-                json -> Replies.labelled(asked, json.required("results").valueStream().toList()));
+                json -> Replies.labelled(
+                        asked, json.required("results").valueStream().toList()));
     }
 
     private Question labels(String at) {
@@ -163,7 +163,8 @@ final class Reads {
                 if (page.required("next").isNull() || pages == MEMBER_PAGES) {
                     break;
                 }
-                Request next = Request.get(path + "&cursor=" + escaped(page.required("next").stringValue()));
+                Request next = Request.get(
+                        path + "&cursor=" + escaped(page.required("next").stringValue()));
                 page = nodes.ask(nodes.any(), next, Reply::json).orElseThrow(() -> new IOException("no next page"));
             }
             var result = new Result.Members(

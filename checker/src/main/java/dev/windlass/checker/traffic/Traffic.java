@@ -22,6 +22,7 @@ public record Traffic(long seed, long windowMs, long graceMs) {
     private static final int HUBS = 3;
     private static final int RECENT_ACCOUNTS = 20_000;
     private static final String[] KINDS = {"", "", "card", "device", "transfer"};
+    private static final Flaw[] FLAWS = {Flaw.EMPTY_ID, Flaw.LONG_ID, Flaw.BAD_TIME};
 
     public Links links(Batch batch) {
         var random = new SplittableRandom(HashCommon.murmurHash3(seed) + batch.number());
@@ -31,7 +32,7 @@ public record Traffic(long seed, long windowMs, long graceMs) {
             chooseEnds(random, batch.population(), links, i);
             links.timeMs()[i] = chooseTime(random, batch.timeMs());
             links.kind()[i] = binary ? "" : KINDS[random.nextInt(KINDS.length)];
-            links.flaw()[i] = binary || random.nextInt(200) > 0 ? Flaw.NONE : Flaw.values()[random.nextInt(1, 4)];
+            links.flaw()[i] = binary || random.nextInt(200) > 0 ? Flaw.NONE : FLAWS[random.nextInt(FLAWS.length)];
             if (binary) {
                 links.src()[i] = Accounts.withIntegerId(links.src()[i]);
                 links.dst()[i] = Accounts.withIntegerId(links.dst()[i]);

@@ -41,7 +41,9 @@ final class ContentChecks {
         ledger.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
         for (Event.Read read : history.all(Event.Read.class)) {
             if (read.named() != null) {
-                readsByWindow.computeIfAbsent(read.named(), _ -> new ArrayList<>()).add(read);
+                readsByWindow
+                        .computeIfAbsent(read.named(), _ -> new ArrayList<>())
+                        .add(read);
             }
             if (read.result() instanceof Result.Path path && path.links() != null) {
                 path.links().forEach(hop -> citedLinks.add(hop.hash()));
@@ -81,7 +83,8 @@ final class ContentChecks {
             case Result.Path path -> checkPath(read, path);
             case Result.Unseen(int[] accounts) ->
                 expect(read, "seen", false, Arrays.stream(accounts).allMatch(truth::isSeen));
-            case Result.NotPublished _, Result.Gone _ -> throw new IllegalArgumentException("a refusal names no window");
+            case Result.NotPublished _, Result.Gone _ ->
+                throw new IllegalArgumentException("a refusal names no window");
         }
     }
 
@@ -139,7 +142,11 @@ final class ContentChecks {
             expect(read, "growth of " + Accounts.describe(row.label()), row.growth(), (long) truth.growth(row.label()));
             expect(read, "within max_size", row.size() <= top.maxSize(), true);
         }
-        expect(read, "distinct labels", rows.stream().map(Result.Ranked::label).distinct().count(), (long) rows.size());
+        expect(
+                read,
+                "distinct labels",
+                rows.stream().map(Result.Ranked::label).distinct().count(),
+                (long) rows.size());
         int[] ranked = rows.stream()
                 .mapToInt(row -> (int) (top.byGrowth() ? row.growth() : row.size()))
                 .filter(figure -> figure > 0)
@@ -155,7 +162,11 @@ final class ContentChecks {
         expect(read, "connected", path.connected(), connected);
         List<Result.Hop> hops = path.links();
         if (hops == null) {
-            expect(read, "large enough for links to be null", connected && truth.size(path.from()) > LONGEST_PATH, true);
+            expect(
+                    read,
+                    "large enough for links to be null",
+                    connected && truth.size(path.from()) > LONGEST_PATH,
+                    true);
             return;
         }
         int at = path.from();

@@ -36,7 +36,8 @@ final class Ledger {
         accepted.stream().forEach(i -> {
             long timeMs = links.timeMs()[i];
             if (Traffic.isTimely(batch, timeMs)) {
-                timely.computeIfAbsent(traffic.window(timeMs), _ -> new BitSet()).set(i);
+                timely.computeIfAbsent(traffic.window(timeMs), _ -> new BitSet())
+                        .set(i);
             } else {
                 var stray = new Stray(links.src()[i], links.dst()[i], timeMs, links.kind()[i]);
                 window(traffic.window(timeMs)).strays().add(stray);

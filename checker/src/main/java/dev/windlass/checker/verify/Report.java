@@ -41,8 +41,7 @@ public record Report(
                 timely links       %.3f%% rejected
                 publish lag        %s
                 time to a verdict  %s
-                %s%s"""
-                .formatted(
+                %s%s""".formatted(
                         total(faults),
                         faults,
                         total(links),

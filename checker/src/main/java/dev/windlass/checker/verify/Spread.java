@@ -14,7 +14,8 @@ public record Spread(long medianUs, long p99Us, long worstUs, long worstBeganUs)
     }
 
     static Spread of(Stream<Wait> waits) {
-        List<Wait> sorted = waits.sorted(Comparator.comparingLong(Wait::lengthUs)).toList();
+        List<Wait> sorted =
+                waits.sorted(Comparator.comparingLong(Wait::lengthUs)).toList();
         if (sorted.isEmpty()) {
             return new Spread(0, 0, 0, 0);
         }

@@ -98,19 +98,19 @@ final class VerdictChecks {
         for (int i = 0; i < verdicts.length; i++) {
             long window = traffic.window(links.timeMs()[i]);
             boolean valid = links.flaw()[i] == Links.Flaw.NONE;
-            boolean justified =
-                    switch (verdicts[i]) {
-                        case ACCEPTED -> valid && window > surelyClosed && window <= greatestHorizon;
-                        case "late" -> window <= possiblyClosed;
-                        case "future" -> window > leastHorizon;
-                        case "invalid" -> !valid;
-                        default -> false;
-                    };
+            boolean justified = switch (verdicts[i]) {
+                case ACCEPTED -> valid && window > surelyClosed && window <= greatestHorizon;
+                case "late" -> window <= possiblyClosed;
+                case "future" -> window > leastHorizon;
+                case "invalid" -> !valid;
+                default -> false;
+            };
             if (!justified) {
                 violations.add(
                         Promise.TRUE_REASONS,
                         "link %d (window %d, flaw %s) of %s is %s by %s; at least window %d had closed"
-                                .formatted(i, window, links.flaw()[i], batch, verdicts[i], answer.call(), surelyClosed));
+                                .formatted(
+                                        i, window, links.flaw()[i], batch, verdicts[i], answer.call(), surelyClosed));
             }
             accepted.set(i, verdicts[i].equals(ACCEPTED));
             tally.links.merge(verdicts[i], 1L, Long::sum);

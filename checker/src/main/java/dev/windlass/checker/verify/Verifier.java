@@ -49,7 +49,8 @@ public final class Verifier {
         var reads = new EnumMap<ReadKind, Long>(ReadKind.class);
         compared.forEach((kind, read) -> reads.put(kind, (long) read.size()));
         var report = new Report(
-                history.all(Event.Fault.class).stream().collect(groupingBy(Event.Fault::kind, TreeMap::new, counting())),
+                history.all(Event.Fault.class).stream()
+                        .collect(groupingBy(Event.Fault::kind, TreeMap::new, counting())),
                 verdicts.links,
                 reads,
                 windows.length,
@@ -61,7 +62,8 @@ public final class Verifier {
                 verdicts.timelyRejected / (double) Math.max(1, verdicts.timely),
                 publishLag(windows),
                 Spread.of(history.all(Event.Answered.class).stream()
-                        .map(answer -> new Spread.Wait(answer.call().startUs(), answer.call().endUs()))),
+                        .map(answer -> new Spread.Wait(
+                                answer.call().startUs(), answer.call().endUs()))),
                 violations);
         checkLimits(report);
         checkCoverage(report, windows, compared);
@@ -75,7 +77,8 @@ public final class Verifier {
             violations.add(Promise.COVERAGE, "the recorder did not run to its end");
             return new long[0];
         }
-        return LongStream.rangeClosed(began.getFirst().window() + 1, ended.getFirst().window())
+        return LongStream.rangeClosed(
+                        began.getFirst().window() + 1, ended.getFirst().window())
                 .toArray();
     }
 
@@ -85,7 +88,8 @@ public final class Verifier {
             timeline.shown()
                     .reachedUs(window)
                     .ifPresentOrElse(
-                            shownUs -> lags.add(new Spread.Wait(timeline.dueUs(window).orElse(shownUs), shownUs)),
+                            shownUs -> lags.add(
+                                    new Spread.Wait(timeline.dueUs(window).orElse(shownUs), shownUs)),
                             () -> violations.add(Promise.PROGRESS, "window " + window + " was never published"));
         }
         return Spread.of(lags.stream());

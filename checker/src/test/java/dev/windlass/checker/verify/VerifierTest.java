@@ -1,0 +1,251 @@
+package dev.windlass.checker.verify;
+
+import static dev.windlass.checker.verify.ModelCluster.BUGGY;
+import static dev.windlass.checker.verify.ModelCluster.LAST;
+import static dev.windlass.checker.verify.ModelCluster.callAt;
+import static dev.windlass.checker.verify.ModelCluster.dueMs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.windlass.checker.history.Digest;
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.History;
+import dev.windlass.checker.history.HistoryFile;
+import dev.windlass.checker.history.ReadKind;
+import dev.windlass.checker.history.Result;
+import dev.windlass.checker.history.Run.Clock;
+import dev.windlass.checker.verify.ModelCluster.Bug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class VerifierTest {
+    private static final Limits LIMITS = new Limits(null, null, Duration.ofMillis(10), 0.01, 1000, 3, 0);
+    private static final History RIGHT = ModelCluster.history(1, Clock.WALL, Bug.NONE);
+
+    @ParameterizedTest
+    @CsvSource({"1,WALL", "2,WALL", "3,WALL", "4,MANUAL", "5,MANUAL", "6,MANUAL"})
+    void passesARightHistoryReadBackFromDisk(long seed, Clock clock, @TempDir Path directory) throws IOException {
+        History history = ModelCluster.history(seed, clock, Bug.NONE);
+        try (var file = new HistoryFile(directory.resolve("history"), history.run())) {
+            history.events().forEach(file::add);
+        }
+
+        Report report = Verifier.verify(HistoryFile.read(directory.resolve("history")), LIMITS);
+
+        assertThat(report.violations().toString()).isEmpty();
+        assertThat(Report.total(report.links())).isEqualTo(46 * 200);
+        assertThat(report.windows()).isEqualTo(6);
+        assertThat(report.publishLag().worstUs()).isEqualTo(16_500);
+    }
+
+    @Test
+    void refusesANewerHistory(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("history"), "windlass-history 2\n");
+        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 1");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DROPPED_LINK", "DOUBLED_LINK", "REJECTED_LINK_KEPT", "LINK_IN_THE_NEXT_WINDOW"})
+    void catchesOneWrongLink(Bug bug) {
+        assertThat(broken(ModelCluster.history(1, Clock.WALL, bug))).contains(Promise.EXACT_LINKS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WINDOW", "LOOKUP", "LABELS", "MERGES"})
+    void catchesAPartialFixpointThroughEachReadAlone(ReadKind kind) {
+        History history = ModelCluster.history(1, Clock.WALL, Bug.PARTIAL_FIXPOINT);
+        assertThat(broken(without(history, event -> event instanceof Event.Read read && read.kind() != kind)))
+                .containsExactly(Promise.EXACT_COMPONENTS, Promise.COVERAGE);
+    }
+
+    @Test
+    void catchesAReadThatMixesTwoWindows() {
+        assertThat(broken(ModelCluster.history(1, Clock.WALL, Bug.MIXED_READ)))
+                .containsExactly(Promise.EXACT_COMPONENTS);
+    }
+
+    @Test
+    void catchesARightAnswerForAnotherWindowThanAsked() {
+        var read = new Event.Read(ReadKind.LOOKUP, callAt(dueMs(LAST)), BUGGY + 1, BUGGY, result(ReadKind.LOOKUP));
+        assertThat(broken(with(read))).containsExactly(Promise.ONE_WINDOW);
+    }
+
+    @Test
+    void catchesAWindowDeniedAfterALaterOneWasShown() {
+        var read = new Event.Read(ReadKind.WINDOW, callAt(dueMs(BUGGY + 2)), BUGGY, null, new Result.NotPublished());
+        assertThat(broken(with(read))).containsExactly(Promise.WINDOW_ORDER);
+    }
+
+    @Test
+    void catchesAStaleLatestButNotOneThatOverlapsThePublication() {
+        long shownMs = dueMs(BUGGY + 1) + 14;
+        Result older = result(ReadKind.WINDOW);
+        assertThat(broken(with(new Event.Read(ReadKind.WINDOW, callAt(shownMs), null, BUGGY, older))))
+                .isEmpty();
+        assertThat(broken(with(new Event.Read(ReadKind.WINDOW, callAt(shownMs + 1), null, BUGGY, older))))
+                .containsExactly(Promise.WINDOW_ORDER);
+    }
+
+    @Test
+    void catchesASkippedEvent() {
+        var event = new Event.Read(ReadKind.EVENTS, callAt(dueMs(LAST)), BUGGY - 1, BUGGY, result(ReadKind.EVENTS));
+        assertThat(broken(with(event))).containsExactly(Promise.WINDOW_ORDER);
+    }
+
+    @Test
+    void catchesAWindowShownEarlyOnlyIfTheClocksAreKnown() {
+        History early = with(
+                new Event.Read(ReadKind.WINDOW, callAt(dueMs(BUGGY) - 100), BUGGY, BUGGY, result(ReadKind.WINDOW)));
+        assertThat(broken(early)).containsExactly(Promise.WINDOW_ORDER);
+        assertThat(Verifier.verify(early, new Limits(null, null, null, 0.01, 1000, 3, 0))
+                        .passed())
+                .isTrue();
+    }
+
+    @Test
+    void catchesAChangedVerdict() {
+        var again = new Event.Answered(0, callAt(dueMs(LAST)), new Event.Verdict(199, Map.of("late", List.of(0))));
+        assertThat(broken(with(again))).containsExactly(Promise.ONE_VERDICT);
+    }
+
+    @Test
+    void catchesAnotherBodyLetInUnderAUsedKey() {
+        assertThat(broken(with(new Event.KeyReused(0, callAt(dueMs(LAST)), 200))))
+                .containsExactly(Promise.ONE_VERDICT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"late", "future", "invalid", "denied"})
+    void catchesAFalseReason(String reason) {
+        Event.Answered right = RIGHT.all(Event.Answered.class).getFirst();
+        var wrong = new Event.Answered(0, right.call(), new Event.Verdict(199, Map.of(reason, List.of(0))));
+        History history = without(
+                with(wrong),
+                event -> event instanceof Event.Answered answer && answer.batch() == 0 && !answer.equals(wrong));
+        assertThat(Verifier.verify(history, LIMITS).violations().toString()).containsPattern("link 0 .* is " + reason);
+    }
+
+    @Test
+    void catchesACutExport() {
+        Digest whole = ((Result.Export) result(ReadKind.LABELS)).digest();
+        assertThat(brokenBy(ReadKind.LABELS, new Result.Export(new Digest(whole.rows() - 1, whole.sum()))))
+                .containsExactly(Promise.EXACT_COMPONENTS);
+    }
+
+    @Test
+    void catchesAMissingOrRepeatedMember() {
+        var right = (Result.Members) result(ReadKind.MEMBERS);
+        int[] missing = Arrays.copyOf(right.members(), right.members().length - 1);
+        int[] repeated = right.members().clone();
+        repeated[0] = repeated[1];
+        for (int[] members : List.of(missing, repeated)) {
+            var page = new Result.Members(right.account(), right.label(), right.size(), members, true);
+            assertThat(brokenBy(ReadKind.MEMBERS, page)).containsExactly(Promise.EXACT_COMPONENTS);
+        }
+    }
+
+    @Test
+    void catchesARankingWithoutItsFirst() {
+        var right = (Result.Top) result(ReadKind.TOP);
+        var top = new Result.Top(right.byGrowth(), 20, 14, right.components().subList(1, 20));
+        assertThat(brokenBy(ReadKind.TOP, top)).containsExactly(Promise.EXACT_COMPONENTS);
+    }
+
+    @Test
+    void catchesAPathThatIsInventedOrStopsShort() {
+        var right = (Result.Path) result(ReadKind.PATH);
+        var invented = List.of(new Result.Hop(right.from(), right.to(), 5, ""));
+        assertThat(brokenBy(ReadKind.PATH, new Result.Path(right.from(), right.to(), true, invented)))
+                .containsExactly(Promise.EXACT_LINKS);
+        assertThat(brokenBy(ReadKind.PATH, new Result.Path(right.from(), right.to(), true, List.of())))
+                .containsExactly(Promise.EXACT_COMPONENTS);
+    }
+
+    @Test
+    void catchesAWindowDroppedTooSoon() {
+        assertThat(broken(with(new Event.Read(ReadKind.LINKS, callAt(dueMs(LAST)), BUGGY, null, new Result.Gone()))))
+                .containsExactly(Promise.RETENTION);
+    }
+
+    @Test
+    void catchesLinksMadeLateByAnOutage() {
+        assertThat(broken(ModelCluster.history(1, Clock.WALL, Bug.OUTAGE))).isEmpty();
+        assertThat(broken(ModelCluster.history(1, Clock.WALL, Bug.WINDOWS_CLOSE_IN_OUTAGE)))
+                .contains(Promise.OUTAGE);
+    }
+
+    @Test
+    void catchesAStatusThatIsSilentAboutAnOverdueWindow() {
+        assertThat(broken(with(new Event.Status(callAt(dueMs(LAST + 3)), true, LAST, "node 2 is down"))))
+                .isEmpty();
+        assertThat(broken(with(new Event.Status(callAt(dueMs(LAST + 3)), true, LAST, ""))))
+                .containsExactly(Promise.STATUS);
+    }
+
+    @Test
+    void catchesALagOverTheLimit() {
+        var limits = new Limits(Duration.ofSeconds(5), null, null, 0.01, 1000, 3, 0);
+        Report report = Verifier.verify(ModelCluster.history(1, Clock.WALL, Bug.OUTAGE), limits);
+        assertThat(report.violations().broken()).containsExactly(Promise.PROGRESS);
+    }
+
+    @Test
+    void aBatchWithoutAVerdictFailsTheRunButIsNotCalledAWrongAnswer() {
+        assertThat(broken(without(RIGHT, event -> event instanceof Event.Answered answer && answer.batch() == 20)))
+                .containsExactly(Promise.PROGRESS, Promise.COVERAGE);
+    }
+
+    @Test
+    void failsARunThatCheckedTooLittle() {
+        assertThat(broken(without(RIGHT, event -> true))).containsExactly(Promise.COVERAGE);
+        assertThat(broken(without(RIGHT, event -> event instanceof Event.Ended)))
+                .containsExactly(Promise.COVERAGE);
+        assertThat(broken(without(
+                        RIGHT,
+                        event -> event instanceof Event.Read read
+                                && read.kind() == ReadKind.LINKS
+                                && read.named() == BUGGY)))
+                .containsExactly(Promise.COVERAGE);
+    }
+
+    private static Result result(ReadKind kind) {
+        return RIGHT.all(Event.Read.class).stream()
+                .filter(read -> read.kind() == kind && read.named() == BUGGY)
+                .findFirst()
+                .orElseThrow()
+                .result();
+    }
+
+    private static Set<Promise> brokenBy(ReadKind kind, Result result) {
+        return broken(with(new Event.Read(kind, callAt(dueMs(LAST)), BUGGY, BUGGY, result)));
+    }
+
+    private static History with(Event event) {
+        var events = new ArrayList<>(RIGHT.events());
+        events.add(event);
+        return new History(RIGHT.run(), events);
+    }
+
+    private static History without(History history, Predicate<Event> dropped) {
+        return new History(
+                history.run(),
+                history.events().stream().filter(dropped.negate()).toList());
+    }
+
+    private static Set<Promise> broken(History history) {
+        return Verifier.verify(history, LIMITS).violations().broken();
+    }
+}
