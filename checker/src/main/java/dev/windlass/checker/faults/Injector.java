@@ -112,7 +112,7 @@ public final class Injector {
         String kind = harm.name().toLowerCase(Locale.ROOT).replace('_', '-');
         killForGood(whileAnotherIsDown ? kind + "-with-another-down" : kind, victims);
         if (harm == Disk.DAMAGE) {
-            Damage damage = Damage.values()[random.nextInt(Damage.values().length)];
+            Damage damage = List.of(Damage.values()).get(random.nextInt(Damage.values().length));
             say(damage + " " + damage.inflict(data, random));
         } else {
             FileUtils.deleteDirectory(data.toFile());

@@ -27,6 +27,7 @@ final class Writers {
     private static final int BATCHES_PER_SECOND = 50;
     private static final int LINKS_PER_ACCOUNT = 3;
     private static final int FIRST_POPULATION = 1024;
+    private static final List<Encoding> ENCODINGS = List.of(Encoding.values());
 
     /** A key keeps its verdict for an hour. The margin covers retries. */
     private static final long RESEND_WITHIN_MS = 45 * 60_000;
@@ -82,7 +83,7 @@ final class Writers {
         long startMs = Clock.nowMs();
         long links = 0;
         for (int number = 0; producing; number++) {
-            Encoding encoding = Encoding.values()[random.nextInt(Encoding.values().length)];
+            Encoding encoding = ENCODINGS.get(random.nextInt(ENCODINGS.size()));
             var batch = new Batch(number, Clock.nowMs(), 1 + random.nextInt(largest), population, encoding);
             history.accept(new Event.Queued(batch));
             waiting.put(number, batch);

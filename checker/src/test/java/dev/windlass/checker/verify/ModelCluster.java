@@ -78,7 +78,8 @@ final class ModelCluster {
         events.add(new Event.Began(FIRST));
         for (int number = 0; number < (LAST - FIRST) * BATCHES_PER_WINDOW - 2; number++) {
             long timeMs = dueMs(FIRST) + 50 + number * WINDOW_MS / BATCHES_PER_WINDOW;
-            ingest(new Batch(number, timeMs, 200, POPULATION, Encoding.values()[number % 4]));
+            ingest(new Batch(
+                    number, timeMs, 200, POPULATION, List.of(Encoding.values()).get(number % 4)));
         }
         switch (bug) {
             case DROPPED_LINK -> links(BUGGY).removeLast();
