@@ -1,0 +1,70 @@
+package dev.windlass.simulation.platform;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** One ledger as its copies hold it. Entries that were sent but are not synced yet may or may not survive a seal. */
+final class Ledger {
+    /** An entry, and the nodes that it was written to. */
+    record Entry(byte[] bytes, List<Integer> holders) {}
+
+    private final long id;
+    private final List<Entry> entries = new ArrayList<>();
+    private List<Integer> holders;
+    private int synced;
+    private boolean sealed;
+
+    Ledger(long id, List<Integer> holders) {
+        this.id = id;
+        this.holders = holders;
+    }
+
+    long id() {
+        return id;
+    }
+
+    /** Returns the nodes that new entries go to. */
+    List<Integer> holders() {
+        return holders;
+    }
+
+    boolean isSealed() {
+        return sealed;
+    }
+
+    int size() {
+        return entries.size();
+    }
+
+    List<Entry> entries(int from, int to) {
+        return entries.subList(from, to);
+    }
+
+    long bytes() {
+        return entries.stream().mapToLong(entry -> entry.bytes.length).sum();
+    }
+
+    void send(byte[] entry) {
+        if (!sealed) {
+            entries.add(new Entry(entry, holders));
+        }
+    }
+
+    void syncUpTo(int size) {
+        synced = size;
+    }
+
+    /** Sends the entries that are not synced yet, and all later ones, to other nodes. */
+    void moveTo(List<Integer> newHolders) {
+        holders = newHolders;
+        entries(synced, size()).replaceAll(entry -> new Entry(entry.bytes, newHolders));
+    }
+
+    void seal(RandomGenerator random) {
+        if (!sealed) {
+            sealed = true;
+            entries(random.nextInt(synced, size() + 1), size()).clear();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package dev.windlass.simulation.platform;
+
+import dev.windlass.simulation.world.World;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Every ledger that exists. */
+public final class LedgerStore {
+    private final World world;
+    private final Map<Long, Ledger> ledgers = new LinkedHashMap<>();
+    private long nextId;
+    private long bytesRead;
+
+    LedgerStore(World world) {
+        this.world = world;
+    }
+
+    public int count() {
+        return ledgers.size();
+    }
+
+    /** Returns the size of one copy of everything. */
+    public long bytes() {
+        return ledgers.values().stream().mapToLong(Ledger::bytes).sum();
+    }
+
+    public long bytesRead() {
+        return bytesRead;
+    }
+
+    /** Seals, under their writers, the ledgers that a node holds, as the store does before it replaces copies. */
+    public void sealLedgersOn(int node) {
+        ledgers.values().stream()
+                .filter(ledger -> ledger.holders().contains(node))
+                .forEach(ledger -> ledger.seal(world.random()));
+    }
+
+    Ledger create(List<Integer> holders) {
+        Ledger ledger = new Ledger(nextId++, holders);
+        ledgers.put(ledger.id(), ledger);
+        return ledger;
+    }
+
+    /** Returns the nodes that a ledger's last entries are on, or none if it does not exist. */
+    List<Integer> holders(long id) {
+        Ledger ledger = ledgers.get(id);
+        return ledger == null ? List.of() : ledger.holders();
+    }
+
+    Ledger seal(long id) throws IOException {
+        Ledger ledger = get(id);
+        ledger.seal(world.random());
+        return ledger;
+    }
+
+    List<byte[]> read(long id, int from, int to) throws IOException {
+        List<byte[]> entries = get(id).entries(from, to).stream()
+                .map(entry -> entry.bytes().clone())
+                .toList();
+        entries.forEach(entry -> bytesRead += entry.length);
+        return entries;
+    }
+
+    boolean delete(long id) {
+        Ledger ledger = ledgers.remove(id);
+        if (ledger != null) {
+            ledger.seal(world.random());
+        }
+        return ledger != null;
+    }
+
+    private Ledger get(long id) throws IOException {
+        Ledger ledger = ledgers.get(id);
+        if (ledger == null) {
+            throw new IOException("Ledger " + id + " does not exist");
+        }
+        return ledger;
+    }
+}

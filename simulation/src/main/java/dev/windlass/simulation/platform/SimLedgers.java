@@ -1,0 +1,109 @@
+package dev.windlass.simulation.platform;
+
+import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.simulation.world.NodeProcess;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * One process's client of the {@link LedgerStore}. Creating, sealing and deleting also need the metadata store. Writing
+ * needs every copy, sealing two and reading one.
+ */
+final class SimLedgers implements Ledgers {
+    private static final int COPIES = 3;
+    private static final int COPIES_TO_SEAL = 2;
+
+    private final Site site;
+    private final NodeProcess process;
+    private Set<Integer> avoided = Set.of();
+
+    SimLedgers(Site site, NodeProcess process) {
+        this.site = site;
+        this.process = process;
+    }
+
+    @Override
+    public CompletableFuture<Writer> create() {
+        return StoreCall.start(
+                site,
+                process,
+                Operation.LEDGER_CREATE,
+                () -> place(List.of()).isPresent(),
+                () -> new SimWriter(
+                        site,
+                        process,
+                        this,
+                        site.ledgers().create(place(List.of()).orElseThrow())));
+    }
+
+    @Override
+    public CompletableFuture<Reader> seal(long ledgerId) {
+        return StoreCall.start(
+                site,
+                process,
+                Operation.LEDGER_SEAL,
+                () -> canSeal(ledgerId),
+                () -> new SimReader(site, process, site.ledgers().seal(ledgerId)));
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(long ledgerId) {
+        return StoreCall.start(
+                        site,
+                        process,
+                        Operation.LEDGER_DELETE,
+                        this::reachesMetadata,
+                        () -> site.ledgers().delete(ledgerId))
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public void avoid(Set<Integer> nodes) {
+        avoided = Set.copyOf(nodes);
+    }
+
+    @Override
+    public Copies copies() {
+        return process.machine().isDiskFull() ? Copies.DISK_FULL : Copies.COMPLETE;
+    }
+
+    boolean avoids(int node) {
+        return avoided.contains(node);
+    }
+
+    boolean takesWrites(int node) {
+        return site.topology().answers(process.node(), node)
+                && !site.topology().machine(node).isDiskFull();
+    }
+
+    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. */
+    Optional<List<Integer>> place(List<Integer> present) {
+        int nodes = site.topology().nodes();
+        int copies = Math.min(COPIES, nodes);
+        List<Integer> able = new ArrayList<>(
+                IntStream.range(0, nodes).filter(this::takesWrites).boxed().toList());
+        if (able.size() < copies || !reachesMetadata()) {
+            return Optional.empty();
+        }
+        Collections.shuffle(able, site.world().random());
+        able.sort((a, b) -> Boolean.compare(present.contains(b), present.contains(a)));
+        return Optional.of(List.copyOf(able.subList(0, copies)));
+    }
+
+    private boolean canSeal(long ledgerId) {
+        List<Integer> holders = site.ledgers().holders(ledgerId);
+        long answering = holders.stream()
+                .filter(node -> site.topology().answers(process.node(), node))
+                .count();
+        return answering >= Math.min(COPIES_TO_SEAL, holders.size()) && reachesMetadata();
+    }
+
+    private boolean reachesMetadata() {
+        return site.quorum().serves(process.node());
+    }
+}

@@ -1,0 +1,22 @@
+package dev.windlass.simulation.platform;
+
+import dev.windlass.engine.platform.Network;
+import dev.windlass.simulation.world.NodeProcess;
+
+/** One process's end of the {@link Wires}. */
+record SimNetwork(Site site, NodeProcess process) implements Network {
+    @Override
+    public void send(int node, Lane lane, byte[] frame) {
+        if (node == process.node() || frame.length > MAX_FRAME_BYTES) {
+            throw new AssertionError("Node " + process.node() + " sent " + frame.length + " bytes to node " + node);
+        }
+        if (site.meter().admits(lane == Lane.CONTROL ? Operation.CONTROL_FRAME : Operation.BULK_FRAME, process)) {
+            site.wires().carry(process.node(), node, lane, frame.clone(), site.weather());
+        }
+    }
+
+    @Override
+    public void listen(Receiver receiver) {
+        site.wires().plugIn(process, receiver);
+    }
+}

@@ -1,0 +1,93 @@
+package dev.windlass.simulation.platform;
+
+import dev.windlass.engine.platform.Scheduler;
+import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.World;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+
+/** One process's clocks and threads, in virtual time. */
+final class SimScheduler implements Scheduler {
+    private static final int CORES = 2;
+    private static final int MAX_COMPUTE_MICROS = 400;
+    private static final int MAX_LONG_COMPUTE_MICROS = 20_000;
+    private static final double LONG_COMPUTE_CHANCE = 0.005;
+    private static final long LONGEST_TIMER_MILLIS = 1L << 40;
+
+    private final Meter meter;
+    private final NodeProcess process;
+    private final World world;
+    private final RandomGenerator random;
+    private final long originMillis;
+
+    SimScheduler(Meter meter, NodeProcess process) {
+        this.meter = meter;
+        this.process = process;
+        this.world = process.world();
+        this.random = new SplittableRandom(world.random().nextLong());
+        // Each process counts from its own start, so that comparing two processes' readings goes wrong.
+        this.originMillis = world.millis() - (world.chance(0.5) ? 0 : random.nextInt(1_000_000));
+    }
+
+    @Override
+    public long monotonicMillis() {
+        return world.millis() - originMillis;
+    }
+
+    @Override
+    public long wallMillis() {
+        return process.machine().wallMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void spawn(Runnable fiber) {
+        process.start(fiber);
+    }
+
+    /** Always gives up the turn, as the real scheduler may, even if there is nothing to wait for. */
+    @Override
+    public void park(CompletableFuture<?> wake) {
+        (wake.isDone() ? timer(0) : wake.handle((_, _) -> true)).join();
+    }
+
+    @Override
+    public CompletableFuture<Void> timer(long delayMillis) {
+        CompletableFuture<Void> timer = new CompletableFuture<>();
+        process.after(Math.clamp(delayMillis, 0, LONGEST_TIMER_MILLIS) * 1_000, () -> timer.complete(null));
+        return timer;
+    }
+
+    /** The work happens in one instant, somewhere between the call and the future's completion. */
+    @Override
+    public CompletableFuture<Void> compute(Runnable work) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        if (meter.admits(Operation.COMPUTE, process)) {
+            process.after(computeMicros(), () -> {
+                try {
+                    work.run();
+                    process.after(computeMicros(), () -> done.complete(null));
+                } catch (RuntimeException e) {
+                    done.completeExceptionally(new CompletionException(e));
+                }
+            });
+        }
+        return done;
+    }
+
+    private long computeMicros() {
+        int limit = world.chance(LONG_COMPUTE_CHANCE) ? MAX_LONG_COMPUTE_MICROS : MAX_COMPUTE_MICROS;
+        return process.machine().slowed(world.random().nextInt(limit));
+    }
+
+    @Override
+    public int cores() {
+        return CORES;
+    }
+}

@@ -1,0 +1,62 @@
+package dev.windlass.simulation.platform;
+
+import dev.windlass.engine.platform.Network.Lane;
+import dev.windlass.engine.platform.Network.Receiver;
+import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.Topology;
+import dev.windlass.simulation.world.World;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Carries frames between machines. Each takes a random time, so that frames overtake each other even in calm. */
+final class Wires {
+    private static final int MIN_LATENCY_MICROS = 50;
+    private static final int MAX_LATENCY_MICROS = 500;
+    private static final int BYTES_PER_MICRO = 200;
+    private static final int MAX_DELAY_MICROS = 3_000_000;
+
+    /** A connection may outlive a cut, and then delivers old frames, perhaps to a process that has started since. */
+    private static final double OUTLIVES_CUT_CHANCE = 0.3;
+
+    private record Listener(NodeProcess process, Receiver receiver) {}
+
+    private final World world;
+    private final Topology topology;
+    private final Map<Integer, Listener> listeners = new HashMap<>();
+
+    Wires(World world, Topology topology) {
+        this.world = world;
+        this.topology = topology;
+    }
+
+    void plugIn(NodeProcess process, Receiver receiver) {
+        listeners.put(process.node(), new Listener(process, receiver));
+    }
+
+    void carry(int from, int to, Lane lane, byte[] frame, Weather weather) {
+        world.trace(Arrays.hashCode(frame));
+        if (world.chance(weather.frameLoss())) {
+            return;
+        }
+        long micros = world.random().nextInt(MIN_LATENCY_MICROS, MAX_LATENCY_MICROS);
+        micros = Math.max(
+                topology.machine(from).slowed(micros), topology.machine(to).slowed(micros));
+        micros += lane == Lane.BULK ? frame.length / BYTES_PER_MICRO : 0;
+        if (world.chance(weather.frameDelay())) {
+            micros += world.random().nextInt(MAX_DELAY_MICROS >> world.random().nextInt(8));
+        }
+        world.after(micros, () -> arrive(from, to, frame));
+    }
+
+    private void arrive(int from, int to, byte[] frame) {
+        Listener listener = listeners.get(to);
+        if (!topology.isOpen(from, to)) {
+            if (world.chance(OUTLIVES_CUT_CHANCE)) {
+                world.after(world.random().nextInt(MAX_DELAY_MICROS), () -> arrive(from, to, frame));
+            }
+        } else if (listener != null) {
+            listener.process.after(0, () -> listener.receiver.receive(from, frame));
+        }
+    }
+}

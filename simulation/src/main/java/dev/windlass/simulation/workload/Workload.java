@@ -1,0 +1,28 @@
+package dev.windlass.simulation.workload;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A job, its input, and its results as <em>facts</em>: lines of text, in any order, that a failure can quote. */
+public interface Workload {
+    JobPlan plan();
+
+    /** Adds one random record of the job's source. */
+    void addRecord(Rows batch, long time, RandomGenerator random);
+
+    /** Reads all of a window's results, in several calls. */
+    List<String> read(PublishedWindow window);
+
+    Model newModel();
+
+    /** Works out the results on one thread, with plain collections. */
+    interface Model {
+        /** Takes the input of the next window that has any. */
+        void apply(long window, Rows records);
+
+        List<String> facts();
+    }
+}

@@ -1,0 +1,63 @@
+package dev.windlass.simulation.world;
+
+/** What outlives a node's process: its clock, its disk and its speed. */
+public final class Machine {
+    /** The true time at which every run starts, in milliseconds since 1970. */
+    public static final long START_MILLIS = 1_800_000_000_000L;
+
+    private final World world;
+    private final int node;
+    private NodeProcess process;
+    private long clockErrorMillis;
+    private int slowdown = 1;
+    private boolean diskFull;
+
+    /** Creates a machine on which nothing runs yet. */
+    public Machine(World world, int node) {
+        this.world = world;
+        this.node = node;
+        this.process = new NodeProcess(world, this);
+        process.kill();
+    }
+
+    public int node() {
+        return node;
+    }
+
+    /** Returns the latest process, which may have been killed. */
+    public NodeProcess process() {
+        return process;
+    }
+
+    /** Starts a new process in place of the last. */
+    public NodeProcess boot() {
+        process.kill();
+        process = new NodeProcess(world, this);
+        return process;
+    }
+
+    public long wallMillis() {
+        return START_MILLIS + world.millis() + clockErrorMillis;
+    }
+
+    public void setClockErrorMillis(long millis) {
+        clockErrorMillis = millis;
+    }
+
+    /** Returns how long this machine takes for what a healthy one does in the given time. */
+    public long slowed(long micros) {
+        return micros * slowdown;
+    }
+
+    public void setSlowdown(int factor) {
+        slowdown = factor;
+    }
+
+    public boolean isDiskFull() {
+        return diskFull;
+    }
+
+    public void setDiskFull(boolean full) {
+        diskFull = full;
+    }
+}

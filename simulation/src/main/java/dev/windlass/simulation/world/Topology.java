@@ -1,0 +1,82 @@
+package dev.windlass.simulation.world;
+
+import dev.windlass.engine.EngineSettings;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The machines, and which of the one-way links between them are cut. Cuts may overlap: each is mended once. */
+public final class Topology {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final World world;
+    private final List<Machine> machines;
+    private final int[][] cuts;
+    private final long[] inMinoritySinceMillis;
+
+    public Topology(World world, int nodes) {
+        this.world = world;
+        this.machines =
+                IntStream.range(0, nodes).mapToObj(n -> new Machine(world, n)).toList();
+        this.cuts = new int[nodes][nodes];
+        this.inMinoritySinceMillis = new long[nodes];
+        Arrays.fill(inMinoritySinceMillis, NEVER);
+    }
+
+    public int nodes() {
+        return machines.size();
+    }
+
+    public int voters() {
+        return EngineSettings.voters(nodes());
+    }
+
+    public Machine machine(int node) {
+        return machines.get(node);
+    }
+
+    public boolean isOpen(int from, int to) {
+        return from == to || cuts[from][to] == 0;
+    }
+
+    /** Tells whether a request from one node would reach another, be served, and be answered. */
+    public boolean answers(int asker, int server) {
+        return isOpen(asker, server)
+                && isOpen(server, asker)
+                && machine(server).process().isRunning();
+    }
+
+    /** Loses all that the first nodes send to the second. */
+    public void cut(List<Integer> from, List<Integer> to) {
+        change(from, to, 1);
+    }
+
+    public void mend(List<Integer> from, List<Integer> to) {
+        change(from, to, -1);
+    }
+
+    /** Tells whether no chain of links, in either direction, has led to a majority of the voters since that time. */
+    public boolean inMinoritySince(int node, long millis) {
+        return inMinoritySinceMillis[node] <= millis;
+    }
+
+    private void change(List<Integer> from, List<Integer> to, int change) {
+        from.forEach(sender -> to.forEach(receiver -> cuts[sender][receiver] += change));
+        for (int node = 0; node < nodes(); node++) {
+            BitSet side = new BitSet();
+            collectSide(node, side);
+            boolean inMajority = side.get(0, voters()).cardinality() > voters() / 2;
+            inMinoritySinceMillis[node] = inMajority ? NEVER : Math.min(inMinoritySinceMillis[node], world.millis());
+        }
+    }
+
+    private void collectSide(int node, BitSet side) {
+        side.set(node);
+        for (int other = 0; other < nodes(); other++) {
+            if (!side.get(other) && (isOpen(node, other) || isOpen(other, node))) {
+                collectSide(other, side);
+            }
+        }
+    }
+}
