@@ -29,16 +29,19 @@ final class LimitOptions {
             description = "The cluster's time is known to be this close to the checker's: check early closes too.")
     private @Nullable Duration clockError;
 
-    @Option(names = "--max-late-share", description = "Fail if a greater share of timely links is rejected.")
+    @Option(
+            names = "--max-late-share",
+            paramLabel = "SHARE",
+            description = "Fail if a greater share of timely links is rejected.")
     private double maxLateShare = 0.01;
 
-    @Option(names = "--min-links", description = "Fail if fewer links were accepted.")
+    @Option(names = "--min-links", paramLabel = "N", description = "Fail if fewer links were accepted.")
     private long minLinks = 10_000;
 
-    @Option(names = "--min-windows", description = "Fail if fewer windows passed under load.")
+    @Option(names = "--min-windows", paramLabel = "N", description = "Fail if fewer windows passed under load.")
     private long minWindows = 3;
 
-    @Option(names = "--min-faults", description = "Fail if the history holds fewer faults.")
+    @Option(names = "--min-faults", paramLabel = "N", description = "Fail if the history holds fewer faults.")
     private long minFaults;
 
     /** Prints the report, and returns the exit code. */

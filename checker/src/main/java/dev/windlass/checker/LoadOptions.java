@@ -15,10 +15,10 @@ final class LoadOptions {
     @Option(names = "--duration", paramLabel = "TIME", defaultValue = "2m", description = "How long the load lasts.")
     Duration duration = Duration.ZERO;
 
-    @Option(names = "--rate", description = "Links a second.")
+    @Option(names = "--rate", paramLabel = "N", description = "Links a second.")
     int linksPerSecond = 20_000;
 
-    @Option(names = "--seed", description = "Decides the traffic and the faults.")
+    @Option(names = "--seed", paramLabel = "N", description = "Decides the traffic and the faults.")
     long seed = 1;
 
     @Option(names = "--window", paramLabel = "TIME", defaultValue = "5s", description = "The cluster's window length.")
@@ -44,7 +44,11 @@ final class LoadOptions {
             description = "How long the cluster may take to start or to recover.")
     Duration patience = Duration.ZERO;
 
-    @Option(names = "--skip-reads", split = ",", description = "Reads not to make, of: ${COMPLETION-CANDIDATES}.")
+    @Option(
+            names = "--skip-reads",
+            paramLabel = "READ",
+            split = ",",
+            description = "Reads not to make, of: ${COMPLETION-CANDIDATES}.")
     Set<ReadKind> skippedReads = EnumSet.noneOf(ReadKind.class);
 
     void validate() {

@@ -69,12 +69,23 @@ public final class Main {
                             description = "none, brief, mixed, disks, kill-every-window, pause-every-window,"
                                     + " lost-node or outage.")
                     Scenario scenario,
-            @Option(names = "--dir", required = true, description = "A new directory for data, logs and history.")
+            @Option(
+                            names = "--dir",
+                            paramLabel = "DIR",
+                            required = true,
+                            description = "A new directory for data, logs and history.")
                     Path directory,
-            @Option(names = "--nodes", defaultValue = "5", description = "Node processes.") int nodeCount,
-            @Option(names = "--port", defaultValue = "7400", description = "The cluster's first port.") int port,
+            @Option(names = "--nodes", paramLabel = "N", defaultValue = "5", description = "Node processes.")
+                    int nodeCount,
+            @Option(
+                            names = "--port",
+                            paramLabel = "N",
+                            defaultValue = "7400",
+                            description = "The cluster's first port.")
+                    int port,
             @Option(
                             names = "--launcher",
+                            paramLabel = "COMMAND",
                             defaultValue = "${sys:windlass.launcher:-windlass}",
                             description = "The windlass command.")
                     String launcher,
@@ -120,8 +131,14 @@ public final class Main {
             description = "Loads a running, empty cluster while you inject faults, and checks the history."
                     + " A bearer token is taken from WINDLASS_TOKEN.")
     int record(
-            @Option(names = "--urls", required = true, split = ",", description = "Every node's URL.") List<URI> urls,
-            @Option(names = "--history", required = true, description = "A new file.") Path file,
+            @Option(
+                            names = "--urls",
+                            paramLabel = "URL",
+                            required = true,
+                            split = ",",
+                            description = "Every node's URL.")
+                    List<URI> urls,
+            @Option(names = "--history", paramLabel = "FILE", required = true, description = "A new file.") Path file,
             @Mixin LoadOptions load,
             @Mixin LimitOptions limits)
             throws IOException, InterruptedException {
