@@ -17,6 +17,7 @@
     <module>components</module>
     <module>simulation</module>
     <module>cluster</module>
+    <module>client</module>
     <module>server</module>
     <module>bench</module>
     <module>checker</module>
@@ -61,6 +62,11 @@
         <groupId>tools.jackson.core</groupId>
         <artifactId>jackson-databind</artifactId>
         <version>3.3.0</version>
+      </dependency>
+      <dependency>
+        <groupId>de.siegmar</groupId>
+        <artifactId>fastcsv</artifactId>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>it.unimi.dsi</groupId>

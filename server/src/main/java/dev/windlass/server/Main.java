@@ -1,5 +1,10 @@
 package dev.windlass.server;
 
+import dev.windlass.server.files.ComponentsCommand;
+import dev.windlass.server.remote.ClockCommands;
+import dev.windlass.server.remote.IngestCommand;
+import dev.windlass.server.remote.ReadCommands;
+import dev.windlass.server.remote.StatusCommand;
 import dev.windlass.server.text.Durations;
 import java.time.Duration;
 import java.util.Objects;
@@ -21,6 +26,19 @@ import picocli.CommandLine.TypeConversionException;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         subcommands = {
+            ComponentsCommand.class,
+            IngestCommand.class,
+            StatusCommand.class,
+            ReadCommands.Summary.class,
+            ReadCommands.Account.class,
+            ReadCommands.Members.class,
+            ReadCommands.Top.class,
+            ReadCommands.Path.class,
+            ReadCommands.Labels.class,
+            ReadCommands.Merges.class,
+            ReadCommands.Links.class,
+            ClockCommands.Watermark.class,
+            ClockCommands.GoLive.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

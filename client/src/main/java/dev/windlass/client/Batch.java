@@ -1,0 +1,91 @@
+package dev.windlass.client;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.json.JsonWriteFeature;
+
+/**
+ * Encoded links and their idempotency key. It never changes, so however often it is sent, its links count once.
+ *
+ * <p>A key is 1 to 128 printable ASCII characters, and must never be used for other links. A body holds up to 16 MiB.
+ */
+public final class Batch {
+    /** This many links always fit, whatever their ids. */
+    public static final int SAFE_LINKS = 8_000;
+
+    private final String key;
+    private final String contentType;
+    private final byte[] body;
+    private final @Nullable Long untilTime;
+
+    private Batch(String key, String contentType, byte[] body, @Nullable Long untilTime) {
+        if (!key.matches("[!-~]{1,128}")) {
+            throw new IllegalArgumentException("A key is 1 to 128 printable ASCII characters, with no space");
+        }
+        this.key = key;
+        this.contentType = contentType;
+        this.body = body;
+        this.untilTime = untilTime;
+    }
+
+    /** Encodes links. Equal lists give equal bytes, so a batch can be built again after a crash. */
+    public static Batch of(String key, List<Link> links) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        // Escaped, half a surrogate pair reaches the server, which refuses that link alone.
+        try (JsonGenerator json = Json.MAPPER
+                .writer()
+                .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+                .withRootValueSeparator("\n")
+                .createGenerator(out)) {
+            for (Link link : links) {
+                json.writeStartObject()
+                        .writeStringProperty("src", link.src())
+                        .writeStringProperty("dst", link.dst())
+                        .writeNumberProperty("time", link.time());
+                if (link.kind() != null) {
+                    json.writeStringProperty("kind", link.kind());
+                }
+                json.writeEndObject();
+            }
+        }
+        return new Batch(key, "application/x-ndjson", out.toByteArray(), null);
+    }
+
+    /** Encodes links between integer ids, the fastest form. Each takes three elements: src, dst and time. */
+    public static Batch ofIntegers(String key, long[] triples) {
+        if (triples.length % 3 != 0) {
+            throw new IllegalArgumentException(triples.length + " numbers are not triples of src, dst and time");
+        }
+        ByteBuffer body = ByteBuffer.allocate(triples.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        body.asLongBuffer().put(triples);
+        return new Batch(key, "application/octet-stream", body.array(), null);
+    }
+
+    /** Takes {@code src,dst,time[,kind]} rows in UTF-8. */
+    public static Batch ofCsv(String key, byte[] csv) {
+        return new Batch(key, "text/csv", csv.clone(), null);
+    }
+
+    /**
+     * Returns the same batch, but with no link before {@code time} counting as too far in the future. This needs the
+     * manual clock, and lets a backfill send many sparse windows at once.
+     */
+    public Batch acceptedUntil(long time) {
+        return new Batch(key, contentType, body, time);
+    }
+
+    public String key() {
+        return key;
+    }
+
+    Call call() {
+        return new Call("/v1/links", Map.of("Content-Type", contentType, "Idempotency-Key", key), body, Duration.ZERO)
+                .with("until", untilTime);
+    }
+}

@@ -1,0 +1,44 @@
+package dev.windlass.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that is safe to send more than once, to any node.
+ *
+ * @param target the path and the query
+ * @param body null for a GET
+ * @param hold how long the node may keep the request before it answers
+ */
+record Call(String target, Map<String, String> headers, byte @Nullable [] body, Duration hold) {
+    static Call get(String path) {
+        return new Call(path, Map.of(), null, Duration.ZERO);
+    }
+
+    static Call postJson(String path, Object value) {
+        return new Call(
+                path, Map.of("Content-Type", "application/json"), Json.MAPPER.writeValueAsBytes(value), Duration.ZERO);
+    }
+
+    /** Returns the call with a query parameter, or as it is if the value is null. */
+    Call with(String name, @Nullable Object value) {
+        if (value == null) {
+            return this;
+        }
+        String parameter = (target.contains("?") ? "&" : "?") + name + "=" + escape(value.toString());
+        return new Call(target + parameter, headers, body, hold);
+    }
+
+    Call holding(Duration wait) {
+        return wait.isPositive() ? new Call(target, headers, body, wait).with("wait", wait.toMillis() + "ms") : this;
+    }
+
+    /** Escapes text for a path segment or a query. Points too, or the id ".." would name the parent. */
+    static String escape(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
+    }
+}

@@ -1,0 +1,56 @@
+package dev.windlass.client;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a client connects and how long it tries.
+ *
+ * @param token the bearer token, for a cluster that needs one
+ * @param tls whom to trust, if not the JVM's defaults
+ * @param attemptTimeout how long a node may be silent before another is asked. It doubles, up to three times, within a
+ *     call.
+ * @param patience how long after a call began its last attempt may start. Keep it under the hour for which the cluster
+ *     remembers a key.
+ * @param onRetry told why each attempt failed, on the calling thread
+ */
+public record ClientOptions(
+        @Nullable String token,
+        @Nullable SSLContext tls,
+        Duration attemptTimeout,
+        Duration patience,
+        Consumer<String> onRetry) {
+
+    /** Returns 5 seconds for an attempt and 10 minutes of patience. */
+    public static ClientOptions defaults() {
+        return new ClientOptions(null, null, Duration.ofSeconds(5), Duration.ofMinutes(10), _ -> {});
+    }
+
+    public ClientOptions withToken(@Nullable String value) {
+        return new ClientOptions(value, tls, attemptTimeout, patience, onRetry);
+    }
+
+    public ClientOptions withTls(SSLContext value) {
+        return new ClientOptions(token, value, attemptTimeout, patience, onRetry);
+    }
+
+    public ClientOptions withAttemptTimeout(Duration value) {
+        return new ClientOptions(token, tls, value, patience, onRetry);
+    }
+
+    public ClientOptions withPatience(Duration value) {
+        return new ClientOptions(token, tls, attemptTimeout, value, onRetry);
+    }
+
+    public ClientOptions withOnRetry(Consumer<String> value) {
+        return new ClientOptions(token, tls, attemptTimeout, patience, value);
+    }
+
+    /** Leaves out the token. */
+    @Override
+    public String toString() {
+        return "ClientOptions[attemptTimeout=" + attemptTimeout + ", patience=" + patience + "]";
+    }
+}

@@ -1,0 +1,178 @@
+package dev.windlass.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Sends a call again and again, to one node after another, until it has an answer or patience runs out. */
+final class Transport implements AutoCloseable {
+    private static final int OVERLOADED = 429;
+
+    /** 502 and 504 come from a proxy whose node is gone. */
+    private static final Set<Integer> ASK_AGAIN = Set.of(OVERLOADED, 502, 503, 504);
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+    private static final int MAX_PROBLEM_BYTES = 1 << 16;
+    private static final long FIRST_BACKOFF_MILLIS = 10;
+    private static final long MAX_BACKOFF_MILLIS = 1_000;
+
+    /** Takes what it needs from a successful reply's body, and closes it or hands it on. */
+    private interface BodyReader<T> {
+        T read(InputStream body) throws IOException;
+    }
+
+    private final Nodes nodes;
+    private final ClientOptions options;
+    private final HttpClient http;
+    private volatile boolean closed;
+
+    Transport(Nodes nodes, ClientOptions options) {
+        this.nodes = nodes;
+        this.options = options;
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        if (options.tls() != null) {
+            builder.sslContext(options.tls());
+        }
+        http = builder.build();
+    }
+
+    /** Returns the reply as a record. One that is cut short is asked for again. */
+    <T> T json(Call call, Class<T> type) {
+        byte[] reply = exchange(call, body -> {
+            try (body) {
+                return body.readAllBytes();
+            }
+        });
+        try {
+            return Json.MAPPER.readValue(reply.length == 0 ? new byte[] {'{', '}'} : reply, type);
+        } catch (JacksonException e) {
+            throw new WindlassException(
+                    WindlassException.NO_ANSWER, "The reply to " + call.target() + " is not from a Windlass node", e);
+        }
+    }
+
+    /** Returns the reply's body as it arrives. Nothing is asked again once it has begun. */
+    InputStream stream(Call call) {
+        return exchange(call, body -> body);
+    }
+
+    private <T> T exchange(Call call, BodyReader<T> reader) {
+        long start = System.nanoTime();
+        int timeouts = 0;
+        long backoffMillis = FIRST_BACKOFF_MILLIS;
+        Nodes.Choice node = nodes.choose();
+        Duration pause = node.delay();
+        while (true) {
+            sleep(pause);
+            pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
+            backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+            Duration timeout = options.attemptTimeout().multipliedBy(1L << Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS));
+            String failure;
+            try {
+                HttpResponse<InputStream> response = send(call, node.url(), timeout);
+                InputStream body = new WatchedBody(response.body(), timeout);
+                Duration retryAfter = retryAfter(response);
+                nodes.answered(node.url(), retryAfter);
+                if (response.statusCode() / 100 == 2) {
+                    return reader.read(body);
+                }
+                failure = detail(response.statusCode(), body);
+                if (!ASK_AGAIN.contains(response.statusCode())) {
+                    throw new WindlassException(response.statusCode(), failure, null);
+                }
+                // Overload is the whole cluster's, so another node would only be more of it.
+                pause = response.statusCode() == OVERLOADED ? longer(pause, retryAfter) : pause;
+            } catch (IOException e) {
+                failure = describe(e, node.url());
+                nodes.failed(node.url());
+                timeouts += e instanceof HttpTimeoutException ? 1 : 0;
+            }
+            failure = node.url() + ": " + failure;
+            node = nodes.choose();
+            pause = longer(pause, node.delay());
+            if (closed || pause.plusNanos(System.nanoTime() - start).compareTo(options.patience()) > 0) {
+                throw new WindlassException(
+                        WindlassException.NO_ANSWER, "No answer from the cluster. Last tried " + failure, null);
+            }
+            options.onRetry().accept(failure);
+        }
+    }
+
+    private HttpResponse<InputStream> send(Call call, String url, Duration timeout) throws IOException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(url + call.target())).timeout(timeout.plus(call.hold()));
+        call.headers().forEach(request::header);
+        if (options.token() != null) {
+            request.header("Authorization", "Bearer " + options.token());
+        }
+        byte[] body = call.body();
+        if (body != null) {
+            request.POST(BodyPublishers.ofByteArray(body));
+        }
+        try {
+            return http.send(request.build(), BodyHandlers.ofInputStream());
+        } catch (InterruptedException e) {
+            throw WindlassException.interrupted(e);
+        }
+    }
+
+    private static Duration retryAfter(HttpResponse<?> response) {
+        return response.headers()
+                .firstValue("Retry-After")
+                .filter(seconds -> seconds.matches("[0-9]{1,6}"))
+                .map(seconds -> Duration.ofSeconds(Long.parseLong(seconds)))
+                .orElse(Duration.ZERO);
+    }
+
+    private static String detail(int status, InputStream body) throws IOException {
+        try (body) {
+            JsonNode detail =
+                    Json.MAPPER.readTree(body.readNBytes(MAX_PROBLEM_BYTES)).path("detail");
+            return detail.isString() ? detail.asString() : "HTTP status " + status;
+        } catch (JacksonException e) {
+            return "HTTP status " + status;
+        }
+    }
+
+    /** Returns why an attempt failed, or throws if asking again cannot help. */
+    private static String describe(IOException failure, String url) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException) {
+                throw new WindlassException(
+                        WindlassException.NO_ANSWER, url + " is not trusted: " + cause.getMessage(), failure);
+            }
+        }
+        return failure instanceof ConnectException ? "cannot connect" : String.valueOf(failure.getMessage());
+    }
+
+    private static Duration longer(Duration one, Duration other) {
+        return one.compareTo(other) >= 0 ? one : other;
+    }
+
+    private static void sleep(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException e) {
+            throw WindlassException.interrupted(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        http.shutdownNow();
+    }
+}

@@ -1,0 +1,32 @@
+package dev.windlass.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a batch, for good. An accepted link is durable and will be in its own window exactly once. A rejected
+ * link is in no window.
+ */
+public record Verdict(int accepted, List<Rejection> rejected) {
+    /**
+     * Why one link was rejected.
+     *
+     * @param index the link's place in its batch, from 0
+     * @param reason {@code late}, {@code future}, {@code invalid} or {@code denied}
+     */
+    public record Rejection(
+            int index, String reason, @Nullable String detail) {
+        /** Returns the detail if there is one, and otherwise what the reason means. */
+        public String explanation() {
+            if (detail != null) {
+                return detail;
+            }
+            return switch (reason) {
+                case "late" -> "its window had closed";
+                case "future" -> "its window is too far ahead of the cluster's clock";
+                case "denied" -> "it names an account on the deny-list";
+                default -> "the cluster rejected it";
+            };
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package dev.windlass.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/**
+ * A connection to one cluster, through any of its nodes.
+ *
+ * <h2>Threads</h2>
+ *
+ * One client serves a whole program. Any number of threads, virtual ones too, may call it at once, and each call blocks
+ * until it has an answer. An interrupt ends a call with a {@link WindlassException} and leaves the thread's flag set.
+ *
+ * <h2>Retries</h2>
+ *
+ * After a time-out, a broken connection, 429 or 503, a call is sent again unchanged, to the next node, until the
+ * {@linkplain ClientOptions#patience patience} runs out. No node is asked before its {@code Retry-After} has passed, and
+ * after a 429 the call waits that long whichever node is next. A node that did not answer is passed over for 30 seconds
+ * while there are others. Any other error is thrown at once.
+ *
+ * <p>A retry never counts a link twice, because a {@link Batch} carries its key. If {@link #send} throws with the status
+ * {@link WindlassException#NO_ANSWER}, the batch may or may not be in: send the same one again, within the hour, to learn
+ * which.
+ */
+public final class WindlassClient implements AutoCloseable {
+    /** A node limits how long it holds a request, and a dead one is noticed only when the hold is over. */
+    private static final Duration MAX_HOLD = Duration.ofSeconds(10);
+
+    private static final int NOT_FOUND = 404;
+
+    private final Nodes nodes;
+    private final Transport transport;
+
+    /** Takes the URLs of some of the nodes, and connects only when it is called. */
+    public WindlassClient(List<URI> urls, ClientOptions options) {
+        nodes = new Nodes(urls);
+        transport = new Transport(nodes, options);
+    }
+
+    public WindlassClient(URI... urls) {
+        this(List.of(urls), ClientOptions.defaults());
+    }
+
+    /** Returns how the cluster is doing. The client also learns the other nodes from it, and uses them from then on. */
+    public Status status() {
+        Status status = transport.json(Call.get("/v1/status"), Status.class);
+        if (status.windowMs() < 1) {
+            throw new WindlassException(WindlassException.NO_ANSWER, "The status is not from a Windlass node", null);
+        }
+        nodes.learn(status.nodes().stream()
+                .map(Status.Node::url)
+                .filter(Objects::nonNull)
+                .toList());
+        return status;
+    }
+
+    /** Sends a batch, and returns once its verdict is durable. */
+    public Verdict send(Batch batch) {
+        return transport.json(batch.call(), Verdict.class);
+    }
+
+    /**
+     * Returns a writer that gathers single links into batches.
+     *
+     * @param onRejection told of each link that the cluster rejects, one at a time, on a thread of the writer's. It must not call the writer.
+     */
+    public LinkWriter writer(BiConsumer<Link, Verdict.Rejection> onRejection) {
+        return new LinkWriter(this::send, onRejection);
+    }
+
+    /** Closes every window that ends at or before a time. This needs the manual clock, and never moves it back. */
+    public void advanceWatermark(long time) {
+        transport.json(Call.postJson("/v1/watermark", Map.of("time", time)), Object.class);
+    }
+
+    /** Ends a backfill: from now on the wall clock closes the windows. */
+    public void useWallClock() {
+        transport.json(Call.postJson("/v1/clock", Map.of("mode", "wall")), Object.class);
+    }
+
+    /** Returns the latest published window. If there is none yet, that is a 404. */
+    public WindowReader latest() {
+        return new WindowReader(transport, transport.json(Call.get("/v1/windows/latest"), Window.class));
+    }
+
+    /** Returns a window, after waiting up to {@code wait} for it to be published. If it is not by then, that is a 404. */
+    public WindowReader window(long window, Duration wait) {
+        long start = System.nanoTime();
+        while (true) {
+            Duration left = wait.minusNanos(System.nanoTime() - start);
+            boolean last = left.compareTo(MAX_HOLD) <= 0;
+            try {
+                Call call = Call.get("/v1/windows/" + window).holding(last ? left : MAX_HOLD);
+                return new WindowReader(transport, transport.json(call, Window.class));
+            } catch (WindlassException e) {
+                if (last || e.status() != NOT_FOUND) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Ends the calls that are under way, which throw. Close any writers first. */
+    @Override
+    public void close() {
+        transport.close();
+    }
+}

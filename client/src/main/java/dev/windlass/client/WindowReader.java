@@ -1,0 +1,155 @@
+package dev.windlass.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one published window, and only that one, so its answers agree with each other. Any thread may call it.
+ *
+ * <p>An export holds a connection until it is closed. If its node fails part way, reading throws an {@link
+ * java.io.IOException} (unchecked, from a {@link Stream}) and the export has to be started again: it never just ends.
+ */
+public final class WindowReader {
+    private static final int MAX_LOOKUP = 100_000;
+
+    /** An account's component. An account that no link has named has a null label and the size 0. */
+    public record Account(String account, @Nullable String label, long size) {}
+
+    /** One page of a component's members. After the last page, {@code next} is null. */
+    public record Members(
+            String label,
+            long size,
+            List<String> members,
+            @Nullable String next) {}
+
+    /** A component, with how many accounts it gained in this window. */
+    public record Component(String label, long size, long growth) {}
+
+    /** Accepted links that lead from one account to another. They are null if the path found has over 10,000. */
+    public record Path(boolean connected, @Nullable List<Link> links) {}
+
+    /** An account and the smallest id in its component. */
+    public record Label(String account, String label) {}
+
+    /** A label of the previous window that is no longer one, or a new account, with its label and size now. */
+    public record Merge(String oldLabel, String label, long size) {}
+
+    /** What makes a component one of the top. */
+    public enum Order {
+        SIZE,
+        GROWTH
+    }
+
+    /** What can be exported as CSV. */
+    public enum Export {
+        /** {@code account,label} for every account. */
+        LABELS,
+        /** {@code old_label,label,size} for each change since the previous window. */
+        MERGES,
+        /** {@code src,dst,time,kind} for each of this window's accepted links. */
+        LINKS
+    }
+
+    private record Results(List<Account> results) {}
+
+    private record Components(List<Component> components) {}
+
+    private final Transport transport;
+    private final Window summary;
+
+    WindowReader(Transport transport, Window summary) {
+        this.transport = transport;
+        this.summary = summary;
+    }
+
+    public Window summary() {
+        return summary;
+    }
+
+    /** Returns an account's component, or nothing if no link had named it by this window. */
+    public Optional<Account> account(String id) {
+        return Optional.of(lookup(List.of(id)).getFirst()).filter(account -> account.label() != null);
+    }
+
+    /** Returns the component of each of any number of accounts, in the order asked. */
+    public List<Account> lookup(List<String> ids) {
+        List<Account> accounts = new ArrayList<>(ids.size());
+        for (int from = 0; from < ids.size(); from += MAX_LOOKUP) {
+            List<String> some = ids.subList(from, Math.min(ids.size(), from + MAX_LOOKUP));
+            accounts.addAll(read(Call.postJson("/v1/lookup", Map.of("accounts", some)), Results.class)
+                    .results());
+        }
+        return accounts;
+    }
+
+    /**
+     * Returns a page of the component of any member. An unseen account is a 404.
+     *
+     * @param cursor null for the first page, and then the previous page's {@code next}
+     */
+    public Members members(String id, int limit, @Nullable String cursor) {
+        Call call = Call.get("/v1/components/" + Call.escape(id) + "/members");
+        return read(call.with("limit", limit).with("cursor", cursor), Members.class);
+    }
+
+    /** Returns the first components in an order, among those of at most {@code maxSize} accounts if that is given. */
+    public List<Component> top(Order order, int limit, @Nullable Long maxSize) {
+        Call call = Call.get("/v1/components").with("by", order.name().toLowerCase(Locale.ROOT));
+        return read(call.with("limit", limit).with("max_size", maxSize), Components.class)
+                .components();
+    }
+
+    public Path path(String from, String to) {
+        return read(Call.get("/v1/path").with("from", from).with("to", to), Path.class);
+    }
+
+    /** Streams every account's label, in any order. */
+    public Stream<Label> labels() {
+        return rows(Export.LABELS).map(row -> new Label(row.getField(0), row.getField(1)));
+    }
+
+    /** Streams the changes that turn the previous window's labels into this one's. */
+    public Stream<Merge> merges() {
+        return rows(Export.MERGES)
+                .map(row -> new Merge(row.getField(0), row.getField(1), Long.parseLong(row.getField(2))));
+    }
+
+    /** Streams this window's accepted links, in any order. */
+    public Stream<Link> links() {
+        return rows(Export.LINKS)
+                .map(row -> new Link(
+                        row.getField(0),
+                        row.getField(1),
+                        Long.parseLong(row.getField(2)),
+                        row.getField(3).isEmpty() ? null : row.getField(3)));
+    }
+
+    /** Returns an export as the node sends it, with its header. */
+    public InputStream csv(Export export) {
+        String window = "/v1/windows/" + summary.window();
+        return transport.stream(
+                switch (export) {
+                    case LABELS -> Call.get("/v1/labels").with("window", summary.window());
+                    case MERGES -> Call.get(window + "/merges");
+                    case LINKS -> Call.get(window + "/links");
+                });
+    }
+
+    private Stream<CsvRecord> rows(Export export) {
+        return CsvReader.builder().ofCsvRecord(csv(export), UTF_8).stream().skip(1);
+    }
+
+    private <T> T read(Call call, Class<T> type) {
+        return transport.json(call.with("window", summary.window()), type);
+    }
+}

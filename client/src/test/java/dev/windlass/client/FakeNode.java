@@ -1,0 +1,101 @@
+package dev.windlass.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+
+/** A server that records each request, and gives scripted replies in turn, the last one for ever. */
+final class FakeNode implements AutoCloseable {
+    record Request(String target, String key, String body, long nanos) {}
+
+    final List<Request> requests = new CopyOnWriteArrayList<>();
+
+    private final List<HttpHandler> script = new CopyOnWriteArrayList<>();
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final HttpServer server;
+
+    FakeNode() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.createContext("/", exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
+            requests.add(new Request(exchange.getRequestURI().toString(), key, body, System.nanoTime()));
+            script.get(Math.min(requests.size(), script.size()) - 1).handle(exchange);
+        });
+        server.start();
+    }
+
+    URI url() {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    FakeNode reply(int status, String body) {
+        return then(exchange -> {
+            exchange.sendResponseHeaders(status, 0);
+            write(exchange, body);
+            exchange.close();
+        });
+    }
+
+    FakeNode askAgain(int status, int seconds) {
+        return then(exchange -> {
+            exchange.getResponseHeaders().add("Retry-After", Integer.toString(seconds));
+            exchange.sendResponseHeaders(status, -1);
+        });
+    }
+
+    FakeNode hang() {
+        return then(_ -> awaitClose());
+    }
+
+    FakeNode hangAfter(String start) {
+        return then(exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            write(exchange, start);
+            awaitClose();
+        });
+    }
+
+    FakeNode breakAfter(String start) {
+        return then(exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            write(exchange, start);
+            throw new IOException("The server drops the connection");
+        });
+    }
+
+    private FakeNode then(HttpHandler step) {
+        script.add(step);
+        return this;
+    }
+
+    private static void write(HttpExchange exchange, String text) throws IOException {
+        exchange.getResponseBody().write(text.getBytes(UTF_8));
+        exchange.getResponseBody().flush();
+    }
+
+    private void awaitClose() {
+        try {
+            closed.await();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    @Override
+    public void close() {
+        closed.countDown();
+        server.stop(0);
+    }
+}

@@ -1,0 +1,175 @@
+package dev.windlass.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class WindlassClientTest {
+    private static final Batch BATCH =
+            Batch.of("k1", List.of(new Link("1", "caf\u00e9", 5, "card"), new Link("3", "4", 6)));
+    private static final String VERDICT = """
+            {"accepted": 1, "rejected": [{"index": 1, "reason": "late"}], "new_field": 0}""";
+    private static final ClientOptions QUICK = ClientOptions.defaults().withAttemptTimeout(Duration.ofMillis(700));
+
+    @AutoClose
+    private FakeNode first;
+
+    @AutoClose
+    private FakeNode second;
+
+    @AutoClose
+    private WindlassClient client;
+
+    @BeforeEach
+    void start() throws IOException {
+        first = new FakeNode();
+        second = new FakeNode();
+        client = new WindlassClient(List.of(first.url(), second.url()), QUICK);
+    }
+
+    @Test
+    void everyRetryHasTheSameKeyAndBody() {
+        first.askAgain(503, 0).breakAfter("{\"accep").reply(200, VERDICT);
+        second.hangAfter("{\"accep");
+
+        assertThat(client.send(BATCH)).isEqualTo(new Verdict(1, List.of(new Verdict.Rejection(1, "late", null))));
+
+        assertThat(Stream.concat(first.requests.stream(), second.requests.stream()))
+                .hasSizeGreaterThanOrEqualTo(4)
+                .allSatisfy(request -> {
+                    assertThat(request.key()).isEqualTo("k1");
+                    assertThat(request.body()).isEqualTo("""
+                            {"src":"1","dst":"caf\\u00E9","time":5,"kind":"card"}
+                            {"src":"3","dst":"4","time":6}""");
+                });
+    }
+
+    @Test
+    void aPausedNodeIsPassedOverAfterOneTimeOut() {
+        first.hang();
+        second.reply(200, VERDICT);
+
+        for (int call = 0; call < 5; call++) {
+            assertThat(client.send(BATCH).accepted()).isOne();
+        }
+
+        assertThat(first.requests).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void overloadIsWaitedOutBeforeAnyNodeIsAsked() {
+        first.askAgain(429, 1);
+        second.reply(200, VERDICT);
+
+        client.send(BATCH);
+
+        assertThat(Duration.ofNanos(second.requests.getFirst().nanos()
+                        - first.requests.getFirst().nanos()))
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aNodeIsLeftAloneForAsLongAsItAsks() {
+        first.askAgain(503, 50);
+        second.reply(200, VERDICT);
+
+        client.send(BATCH);
+        client.send(BATCH);
+
+        assertThat(first.requests).hasSize(1);
+    }
+
+    @Test
+    void aRefusalIsThrownWithItsDetailAndNotRetried() {
+        first.reply(422, "{\"detail\": \"The key was used for another body\"}");
+
+        assertThatThrownBy(() -> client.send(BATCH))
+                .hasMessage("The key was used for another body")
+                .isInstanceOfSatisfying(
+                        WindlassException.class, e -> assertThat(e.status()).isEqualTo(422));
+        assertThat(second.requests).isEmpty();
+    }
+
+    @Test
+    void patienceRunsOut() {
+        first.reply(503, "{\"detail\": \"no quorum\"}");
+        try (WindlassClient hasty =
+                new WindlassClient(List.of(first.url()), QUICK.withPatience(Duration.ofMillis(100)))) {
+            assertThatThrownBy(() -> hasty.send(BATCH))
+                    .isInstanceOfSatisfying(
+                            WindlassException.class, e -> assertThat(e.status()).isZero())
+                    .hasMessageContaining(first.url().toString());
+        }
+    }
+
+    @Test
+    void failsOverToANodeThatItLearntFromTheStatus() {
+        first.reply(200, statusWith(first, second)).hang();
+        second.reply(200, VERDICT);
+        try (WindlassClient learner = new WindlassClient(List.of(first.url()), QUICK)) {
+            learner.status();
+
+            assertThat(learner.send(BATCH).accepted()).isOne();
+        }
+    }
+
+    @Test
+    void behindAProxyItKeepsToTheProxy() {
+        first.reply(200, statusWith(second)).reply(200, VERDICT);
+        try (WindlassClient learner = new WindlassClient(first.url())) {
+            learner.status();
+            learner.send(BATCH);
+            learner.send(BATCH);
+
+            assertThat(second.requests).isEmpty();
+        }
+    }
+
+    @Test
+    void readsNameTheirWindowAndEscapeIds() {
+        first.reply(200, "{\"window\": 7}").reply(200, "account,label\n\"a,b\",1\n");
+        second.reply(200, "{\"label\": \"1\", \"size\": 2, \"members\": [\"1\"], \"next\": null}");
+
+        WindowReader window = client.latest();
+
+        assertThat(window.members("../a b&#", 5, null).members()).containsExactly("1");
+        assertThat(second.requests.getFirst().target())
+                .isEqualTo("/v1/components/%2E%2E%2Fa%20b%26%23/members?limit=5&window=7");
+        try (Stream<WindowReader.Label> labels = window.labels()) {
+            assertThat(labels).containsExactly(new WindowReader.Label("a,b", "1"));
+        }
+    }
+
+    @Test
+    void aCutOrStalledExportNeverLooksWhole() {
+        first.reply(200, "{\"window\": 7}").hangAfter("account,label\n1,1\n");
+        second.breakAfter("account,label\n1,1\n");
+        WindowReader window = client.latest();
+
+        for (int export = 0; export < 2; export++) {
+            assertThatThrownBy(() -> {
+                        try (Stream<WindowReader.Label> labels = window.labels()) {
+                            labels.forEach(_ -> {});
+                        }
+                    })
+                    .isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    private static String statusWith(FakeNode... nodes) {
+        List<String> entries = Stream.of(nodes)
+                .map(node -> "{\"url\": \"" + node.url() + "\"}")
+                .toList();
+        return "{\"window_ms\": 1000, \"nodes\": " + entries + "}";
+    }
+}

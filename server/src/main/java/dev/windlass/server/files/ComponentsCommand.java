@@ -1,0 +1,110 @@
+package dev.windlass.server.files;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Rows;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.engine.local.LocalRunner;
+import dev.windlass.server.CommandFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Runs a file through the engine inside this process, window by window, and prints the last window's labels. */
+@Command(
+        name = "components",
+        description = "Print the connected components of a file of links, as account,label rows.",
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ComponentsCommand implements Callable<Integer> {
+    private static final Duration DEFAULT_WINDOW = Duration.ofDays(1);
+    private static final int BATCH_LINKS = 1 << 16;
+
+    /** A larger window is run in pieces, so that memory follows the accounts and not the links. The labels are the same. */
+    private static final long PIECE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+    /** Each partition adds to the cost of every superstep, so a small file gets few. */
+    private static final long LINKS_PER_PARTITION = 200_000;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", description = LinkFile.DESCRIPTION)
+    private String file;
+
+    @Option(names = "--window", paramLabel = "D", description = "The length of a window. Default: 1d.")
+    private @Nullable Duration window;
+
+    @Option(
+            names = "--job",
+            paramLabel = "NAME",
+            description = "One of: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    private ComponentsJob job = ComponentsJob.DEFAULT;
+
+    @Mixin
+    private FileOptions options;
+
+    @Override
+    public Integer call() {
+        Tally tally = new Tally(spec.commandLine().getErr());
+        LinkFile.Needs needs = new LinkFile.Needs(window != null, /* refuseUntimed= */ false, /* weight= */ false);
+        try (SortedLinks links =
+                        LinkFile.read(file, options, needs, Objects.requireNonNullElse(window, DEFAULT_WINDOW), tally);
+                LocalRunner runner = runnerFor(links.size())) {
+            if (links.size() == 0 && tally.refused() > 0) {
+                throw new CommandFailure(tally.summary());
+            }
+            long lastRun = run(links, runner, tally);
+            ComponentsReader result = job.reader(runner.open(lastRun));
+            SortedLabels.write(result.labels(0, 1), System.out);
+            if (System.out.checkError()) {
+                throw new CommandFailure("cannot write to standard output");
+            }
+            tally.say(tally.summary());
+            tally.say(result.accounts() + " accounts in " + result.components() + " components");
+            return tally.exitCode();
+        }
+    }
+
+    private LocalRunner runnerFor(long links) {
+        int partitions =
+                Math.clamp(links / LINKS_PER_PARTITION, 1, Runtime.getRuntime().availableProcessors());
+        return new LocalRunner(
+                JobPlan.of(job, Map.of()),
+                LocalRunner.Options.defaults().withPartitions(partitions).withKeptWindows(1));
+    }
+
+    /** Runs the windows that hold links, numbered from 0, and returns the last number. */
+    private static long run(SortedLinks links, LocalRunner runner, Tally tally) {
+        long number = 0;
+        do {
+            List<Rows> piece = links.hasNext() ? nextPiece(links) : List.of();
+            piece.forEach(batch -> tally.accept(batch.size()));
+            runner.run(number++, piece);
+            tally.progress(() -> "Ran " + tally.accepted() + " of " + links.size() + " links");
+        } while (links.hasNext());
+        return number - 1;
+    }
+
+    private static List<Rows> nextPiece(SortedLinks links) {
+        List<Rows> batches = new ArrayList<>();
+        long window = links.nextWindow();
+        for (long bytes = 0; bytes < PIECE_BYTES && links.hasNext() && links.nextWindow() == window; ) {
+            Rows batch = new Rows(FileLinks.WIDTH);
+            links.take(batch, BATCH_LINKS);
+            batches.add(FileLinks.plain(batch));
+            bytes += batch.encodedBytes();
+        }
+        return batches;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.windlass.server.files;
+
+import de.siegmar.fastcsv.reader.CommentStrategy;
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.RecordType;
+import dev.windlass.server.CommandFailure;
+import java.io.Reader;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** Rows of separated values, with quotes as in RFC 4180. Spaces around a value are dropped unless they are quoted. */
+final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
+    private static final char[] SPACE = {' '};
+    private static final int DATE_LENGTH = "2024-01-31".length();
+
+    private final Row row = new Row();
+    private final boolean spaceSeparated;
+    private final boolean comments;
+    private final Iterator<Row> rows;
+
+    DelimitedRows(Reader text, Separator separator, boolean comments) {
+        this.spaceSeparated = separator == Separator.SPACE;
+        this.comments = comments;
+        rows = CsvReader.builder()
+                .fieldSeparator(separator.character())
+                .commentStrategy(comments ? CommentStrategy.READ : CommentStrategy.NONE)
+                .skipEmptyLines(false)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .allowUnclosedQuote(false)
+                .trimWhitespacesAroundQuotes(true)
+                .maxBufferSize(Row.MAX_CHARS)
+                .build(this, text)
+                .iterator();
+    }
+
+    @Override
+    public @Nullable Row next() {
+        try {
+            return rows.hasNext() ? rows.next() : null;
+        } catch (CsvParseException e) {
+            throw new CommandFailure(
+                    "line " + row.line() + " has a quote that is not closed at the end of its value."
+                            + " Close it, and write a quote inside a value as two",
+                    e);
+        }
+    }
+
+    @Override
+    protected void beginRecord(long line) {
+        row.begin(line);
+    }
+
+    @Override
+    protected void addField(char[] chars, int offset, int length, boolean quoted) {
+        int from = offset;
+        int to = offset + length;
+        if (!quoted) {
+            while (from < to && isPadding(chars[from])) {
+                from++;
+            }
+            while (from < to && isPadding(chars[to - 1])) {
+                to--;
+            }
+            if (spaceSeparated && from == to) {
+                return;
+            }
+            if (comments && row.cells() == 0 && startsComment(chars, from, to)) {
+                row.markComment();
+            } else if (spaceSeparated && continuesDate(chars, from, to)) {
+                row.extendCell(SPACE, 0, 1);
+                row.extendCell(chars, from, to);
+                return;
+            }
+        }
+        row.addCell(chars, from, to);
+    }
+
+    /** Also a no-break space, and the byte order mark that joining two files leaves in the middle. */
+    private static boolean isPadding(char c) {
+        return c == ' ' || c == '\t' || c == '\u00a0' || c == '\ufeff';
+    }
+
+    /** The library knows only a # in the first column. Here a mark needs a space after it, so that %41 stays an id. */
+    private static boolean startsComment(char[] chars, int from, int to) {
+        int end = from;
+        while (end < to && (chars[end] == '#' || chars[end] == '%' || chars[end] == '/')) {
+            end++;
+        }
+        return end > from && (end == to || chars[end] == ' ') && (chars[from] != '/' || end > from + 1);
+    }
+
+    /** Tells whether a value is the time of day of the date before it, which a space has cut in two. */
+    private boolean continuesDate(char[] chars, int from, int to) {
+        int last = row.cells() - 1;
+        return to - from > 3
+                && (chars[from + 1] == ':' || chars[from + 2] == ':')
+                && Character.isDigit(chars[from])
+                && row.length(last) <= DATE_LENGTH
+                && Dates.looksLikeDate(row.text(last));
+    }
+
+    @Override
+    protected void setComment(char[] chars, int offset, int length) {
+        row.markComment();
+        row.addCell(chars, offset, offset + length);
+    }
+
+    @Override
+    protected void setEmpty() {}
+
+    @Override
+    protected Row buildRecord() {
+        return row;
+    }
+
+    @Override
+    protected RecordType getRecordType() {
+        return RecordType.DATA;
+    }
+
+    @Override
+    protected int getFieldCount() {
+        return row.cells();
+    }
+}

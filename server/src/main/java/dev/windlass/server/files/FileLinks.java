@@ -1,0 +1,39 @@
+package dev.windlass.server.files;
+
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkRows;
+
+/** The layout of links read from a file: that of {@link LinkRows}, followed by the line number and the weight. */
+public final class FileLinks {
+    public static final int WIDTH = LinkRows.WIDTH + 2;
+
+    private static final int LINE = LinkRows.WIDTH;
+    private static final int WEIGHT = LinkRows.WIDTH + 1;
+
+    private FileLinks() {}
+
+    static void set(Rows links, int row, long line, double weight) {
+        links.set(row, LINE, line);
+        links.set(row, WEIGHT, Double.doubleToRawLongBits(weight));
+    }
+
+    public static long line(RowView links, int row) {
+        return links.get(row, LINE);
+    }
+
+    /** Returns the weight, which is 1 unless weights were asked for and the row has one. */
+    public static double weight(RowView links, int row) {
+        return Double.longBitsToDouble(links.get(row, WEIGHT));
+    }
+
+    /** Returns a copy in the layout of {@link LinkRows} alone. */
+    public static Rows plain(RowView links) {
+        Rows plain = new Rows(LinkRows.WIDTH, links.size());
+        for (int row = 0; row < links.size(); row++) {
+            plain.add(links.get(row, 0), links.get(row, 1), links.get(row, 2));
+            plain.appendBytes(links.bytes(), links.bytesOffset(row), links.bytesLength(row));
+        }
+        return plain;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.windlass.server.files;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What a user may say about a file. Whatever is left out is worked out from the file's first rows. */
+public final class FileOptions {
+    /** In place of a column: the file has none. */
+    static final String NO_COLUMN = "none";
+
+    @Option(names = "--src", paramLabel = "C", description = "The column of one account: a name, or a number from 1.")
+    @Nullable
+    String src;
+
+    @Option(names = "--dst", paramLabel = "C", description = "The column of the other account.")
+    @Nullable
+    String dst;
+
+    @Option(names = "--time", paramLabel = "C", description = "The column of the time, or 'none'.")
+    @Nullable
+    String time;
+
+    @Option(names = "--kind", paramLabel = "C", description = "The column of the link's kind, or 'none'.")
+    @Nullable
+    String kind;
+
+    @Option(names = "--separator", paramLabel = "S", description = "One of: comma, semicolon, tab, pipe, space.")
+    @Nullable
+    Separator separator;
+
+    @Option(names = "--header", negatable = true, description = "Whether the table's first row names its columns.")
+    @Nullable
+    Boolean header;
+
+    @Option(names = "--no-comments", description = "Lines that start with #, %% or // are links too.")
+    boolean noComments;
+
+    @Option(
+            names = "--time-unit",
+            paramLabel = "U",
+            description = "What a time that is a number counts: s, ms, us or ns since 1970, or excel days.")
+    @Nullable
+    TimeScale timeScale;
+
+    @Option(names = "--date-order", paramLabel = "O", description = "How to read 01/02/2024: dmy or mdy.")
+    Dates.@Nullable Order dateOrder;
+
+    @Option(names = "--zone", paramLabel = "Z", description = "The zone of dates that name none. Default: UTC.")
+    ZoneId zone = ZoneOffset.UTC;
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "E",
+            description = "The encoding of a file with no byte order mark. Default: UTF-8.")
+    Charset encoding = StandardCharsets.UTF_8;
+}

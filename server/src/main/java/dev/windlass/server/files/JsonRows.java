@@ -1,0 +1,105 @@
+package dev.windlass.server.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+
+/** Rows from one JSON object a line. Each key, in any letter case, is a column, numbered when it is first seen. */
+final class JsonRows implements RowSource {
+    private static final int MAX_COLUMNS = 256;
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+
+    private final BufferedReader text;
+    private final List<String> names = new ArrayList<>();
+    private final Map<String, Integer> columns = new HashMap<>();
+    private final String[] values = new String[MAX_COLUMNS];
+    private final Row row = new Row();
+    private long line;
+
+    JsonRows(BufferedReader text, List<String> knownNames) {
+        this.text = text;
+        knownNames.forEach(this::columnOf);
+    }
+
+    /** Returns the names of the columns so far. */
+    List<String> names() {
+        return List.copyOf(names);
+    }
+
+    @Override
+    public @Nullable Row next() throws IOException {
+        String object = text.readLine();
+        if (object == null) {
+            return null;
+        }
+        row.begin(++line);
+        object = object.strip();
+        if (object.startsWith("#") || object.startsWith("//")) {
+            row.markComment();
+        } else if (!object.isEmpty()) {
+            try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), object)) {
+                read(parser);
+            } catch (JacksonException e) {
+                row.markFault("it is not valid JSON: " + e.getOriginalMessage().replaceAll("\\p{Cntrl}", "?"));
+            }
+        }
+        return row;
+    }
+
+    private void read(JsonParser parser) {
+        if (parser.nextToken() != JsonToken.START_OBJECT) {
+            row.markFault("it is not a JSON object");
+            return;
+        }
+        Arrays.fill(values, 0, names.size(), "");
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            int column = columnOf(name);
+            JsonToken value = parser.nextToken();
+            if (value.isStructStart()) {
+                parser.skipChildren();
+            } else if (value != JsonToken.VALUE_NULL && column != Columns.NONE) {
+                values[column] = parser.getString();
+            }
+        }
+        for (int column = 0; column < names.size(); column++) {
+            char[] chars = values[column].toCharArray();
+            row.addCell(chars, 0, chars.length);
+            // Half a surrogate pair is encoded as '?', which would make two ids one.
+            if (values[column].chars().anyMatch(c -> Character.isSurrogate((char) c))
+                    && !UTF_8.newEncoder().canEncode(values[column])) {
+                row.markFault("a value is not valid Unicode");
+            }
+        }
+        if (parser.nextToken() != null) {
+            row.markFault("it holds more than one JSON value");
+        } else if (row.width() == 0) {
+            row.markFault("the object has no values");
+        }
+    }
+
+    private int columnOf(String name) {
+        return names.size() == MAX_COLUMNS
+                ? columns.getOrDefault(name.toLowerCase(Locale.ROOT), Columns.NONE)
+                : columns.computeIfAbsent(name.toLowerCase(Locale.ROOT), _ -> {
+                    values[names.size()] = "";
+                    names.add(name);
+                    return names.size() - 1;
+                });
+    }
+}

@@ -1,0 +1,86 @@
+package dev.windlass.server.files;
+
+import dev.windlass.api.Rows;
+import dev.windlass.server.CommandFailure;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Objects;
+
+/** Reads a whole file of links, in any of the forms that the package understands. */
+public final class LinkFile {
+    /** How commands describe their file parameter. */
+    public static final String DESCRIPTION = "Separated values or JSON lines, perhaps gzipped. - is standard input.";
+
+    private static final int PROGRESS_ROWS = 1 << 16;
+
+    /** A file whose first rows are all refused is being read wrongly, and the rest would only repeat the message. */
+    private static final int HOPELESS_ROWS = 100;
+
+    /**
+     * What a command wants from a file, besides the accounts.
+     *
+     * @param time whether the user expects times, so that even a column of small numbers may be taken for them
+     * @param refuseUntimed whether a file with no times is an error. Otherwise all its links have the time 0.
+     * @param weight whether a column named weight, or the third if there is no header, is read
+     */
+    public record Needs(boolean time, boolean refuseUntimed, boolean weight) {}
+
+    private LinkFile() {}
+
+    /**
+     * Returns the file's links in the order of their windows. The tally gets every row that is not among them.
+     *
+     * @param file a path, or - for standard input
+     * @throws CommandFailure if the file cannot be read to its end, or could be read in two ways
+     */
+    public static SortedLinks read(String file, FileOptions options, Needs needs, Duration window, Tally tally) {
+        if (window.toMillis() < 1) {
+            throw new CommandFailure("a window lasts at least 1ms");
+        }
+        String name = file.equals(TextInput.STANDARD_INPUT) ? "standard input" : file;
+        SortedLinks sorted = new SortedLinks(window.toMillis(), SortedLinks.RUN_BYTES);
+        try (TextInput input = TextInput.open(file, options.encoding)) {
+            Layout layout = Layout.detect(input.start(), options);
+            LinkReader reader = new LinkReader(layout, options, needs, tally);
+            tally.say("Reading " + name + ": " + reader.describe());
+            copy(layout.rows(input.reader(), options), reader, sorted, input, tally);
+            return sorted;
+        } catch (CommandFailure | IOException | UncheckedIOException e) {
+            sorted.close();
+            throw new CommandFailure(explain(name, e), e);
+        }
+    }
+
+    private static void copy(RowSource rows, LinkReader reader, SortedLinks sorted, TextInput input, Tally tally)
+            throws IOException {
+        Rows links = new Rows(FileLinks.WIDTH, SortedLinks.BLOCK_ROWS);
+        for (Row row = rows.next(); row != null; row = rows.next()) {
+            reader.read(row, links);
+            if (links.size() == SortedLinks.BLOCK_ROWS) {
+                sorted.add(links);
+                links.truncate(0);
+            }
+            if (tally.rows() % PROGRESS_ROWS == 0) {
+                tally.progress(() -> "Read " + tally.rows() + " rows" + input.shareRead());
+            }
+            if (tally.refused() == HOPELESS_ROWS && links.isEmpty() && sorted.size() == 0) {
+                tally.say("Stopped at line " + row.line());
+                throw new CommandFailure(
+                        "none of its first rows is a link. Check --src, --dst, --time and --separator");
+            }
+        }
+        sorted.add(links);
+    }
+
+    private static String explain(String name, Throwable failure) {
+        return switch (failure) {
+            case UncheckedIOException e -> explain(name, Objects.requireNonNull(e.getCause()));
+            case FileNotFoundException e -> "cannot read " + e.getMessage();
+            case EOFException _ -> name + ": the gzip data is cut short";
+            default -> name + ": " + failure.getMessage();
+        };
+    }
+}

@@ -1,0 +1,66 @@
+package dev.windlass.server.files;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** What a column holds, and the names that people give it. Names are compared by their letters and digits alone. */
+enum Role {
+    SRC(
+            "(src|source|from|sender|payer|origin|orig|nameorig|debtor|left)" + Role.NOUN + "?(id|name|number|no)?",
+            Role.NOUN + "(id)?(src|source|from)(id)?"),
+    DST(
+            "(dst|dest|destination|target|tgt|to|receiver|recipient|payee|beneficiary|namedest|creditor|right)"
+                    + Role.NOUN + "?(id|name|number|no)?",
+            Role.NOUN + "(id)?(dst|dest|target|to)(id)?"),
+    TIME(
+            "(event|unix|epoch|txn?|transaction|created|creation)?(time|timestamp|ts|datetime|date|epoch|unixtime)"
+                    + "(utc|s|secs?|seconds|ms|millis|milliseconds|us|micros|ns|nanos)?",
+            "t|when|created|(created|occurred|sent|seen)(at|on)"),
+    KIND("kind", "(link|edge)?(kind|type)|relation|relationship"),
+    WEIGHT("weight", "w|cost|distance|length");
+
+    private static final String NOUN = "(account|acct|user|customer|client|node|vertex|entity|party|address|addr)";
+
+    /** A name that says that a column holds accounts, but not which end of the link they are. */
+    private static final Pattern ACCOUNT = Pattern.compile(
+            "(" + NOUN + "|id|device|card|merchant|person|email|phone|ip)(id|name|number|no)?[12ab]?(id)?");
+
+    private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
+
+    private final Pattern names;
+
+    Role(String usualNames, String otherNames) {
+        names = Pattern.compile(usualNames + "|" + otherNames);
+    }
+
+    String word() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the columns that could have this role. One with the role's own name shuts out the others. */
+    List<Integer> columnsIn(List<String> header) {
+        List<Integer> exact = columnsNamed(word(), header);
+        return exact.isEmpty() ? matching(names, header) : exact;
+    }
+
+    static List<Integer> columnsNamed(String name, List<String> header) {
+        return matching(Pattern.compile(Pattern.quote(plain(name))), header);
+    }
+
+    static List<Integer> accountColumnsIn(List<String> header) {
+        return matching(ACCOUNT, header);
+    }
+
+    static String plain(String name) {
+        return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+
+    private static List<Integer> matching(Pattern pattern, List<String> header) {
+        return IntStream.range(0, header.size())
+                .filter(column -> pattern.matcher(plain(header.get(column))).matches())
+                .boxed()
+                .toList();
+    }
+}

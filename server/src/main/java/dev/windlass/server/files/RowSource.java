@@ -1,0 +1,11 @@
+package dev.windlass.server.files;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Splits text into rows, comments and blank lines among them. */
+interface RowSource {
+    /** Returns the next row, which is valid until the next call, or null at the end. */
+    @Nullable
+    Row next() throws IOException;
+}

@@ -1,0 +1,71 @@
+package dev.windlass.server.files;
+
+import dev.windlass.server.CommandFailure;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** What stands between a row's values. */
+enum Separator {
+    COMMA(','),
+    SEMICOLON(';'),
+    TAB('\t'),
+    PIPE('|'),
+    /** One space or many. */
+    SPACE(' ');
+
+    private final char character;
+
+    Separator(char character) {
+        this.character = character;
+    }
+
+    char character() {
+        return character;
+    }
+
+    String word() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** How well a separator explains a sample. The components are in order of weight. */
+    private record Fit(Separator separator, boolean namesColumns, long numericRows, long splitRows, int width) {
+        static final Comparator<Fit> ORDER = Comparator.comparing(Fit::namesColumns)
+                .thenComparingLong(Fit::numericRows)
+                // Spaces are common inside values, and tabs are rare there.
+                .thenComparing(fit -> fit.separator != SPACE)
+                .thenComparingLong(Fit::splitRows)
+                .thenComparing(fit -> fit.separator == TAB)
+                .thenComparingInt(Fit::width);
+    }
+
+    /** Returns the separator that best explains the start of a file, and refuses to choose between equals. */
+    static Separator detect(String start, FileOptions options) {
+        List<Fit> fits = new ArrayList<>();
+        for (Separator candidate : values()) {
+            if (start.indexOf(candidate.character) < 0) {
+                continue;
+            }
+            Sample sample = Sample.delimited(start, candidate, !options.noComments);
+            boolean named =
+                    sample.rows().stream().limit(Header.MAX_ROWS_ABOVE).anyMatch(row -> Header.isNamed(row, options));
+            long split = sample.rows().stream().filter(row -> row.width() >= 2).count();
+            long numeric = sample.rows().stream()
+                    .filter(Sample.Line::startsWithNumbers)
+                    .count();
+            if (named || (split > 0 && 2 * split >= sample.rows().size())) {
+                fits.add(new Fit(candidate, named, numeric, split, sample.usualWidth()));
+            }
+        }
+        fits.sort(Fit.ORDER.reversed());
+        if (fits.size() > 1 && Fit.ORDER.compare(fits.get(0), fits.get(1)) == 0) {
+            throw new CommandFailure(
+                    "values could be separated by a %1$s or a %2$s. Add --separator %1$s or --separator %2$s"
+                            .formatted(
+                                    fits.get(0).separator.word(),
+                                    fits.get(1).separator.word()));
+        }
+        return fits.isEmpty() ? COMMA : fits.getFirst().separator;
+    }
+}

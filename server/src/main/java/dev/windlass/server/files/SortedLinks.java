@@ -1,0 +1,167 @@
+package dev.windlass.server.files;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkRows;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Supplier;
+
+/**
+ * A file's links, taken in the order of their windows and, within a window, of their lines.
+ *
+ * <p>This is a merge sort: runs of a bounded size are sorted and spooled, and only one block of each is then in memory.
+ * The order does not depend on the size of the runs, so the same file always gives the same sequence.
+ */
+public final class SortedLinks implements AutoCloseable {
+    static final int BLOCK_ROWS = 2_048;
+    static final long RUN_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+    private final long windowMillis;
+    private final long runBytes;
+    private final Spool spool = new Spool();
+    private final Rows unsorted = new Rows(FileLinks.WIDTH);
+    private final Queue<Run> runs =
+            new PriorityQueue<>(Comparator.<Run>comparingLong(run -> run.window).thenComparingInt(run -> run.number));
+    private long size;
+    private long hashHigh;
+    private long hashLow;
+
+    SortedLinks(long windowMillis, long runBytes) {
+        this.windowMillis = windowMillis;
+        this.runBytes = runBytes;
+    }
+
+    /** Copies in links. All are added before any is taken. */
+    void add(Rows links) {
+        for (int row = 0; row < links.size(); row++) {
+            for (int field = 0; field < LinkRows.WIDTH; field++) {
+                hash(links.get(row, field));
+            }
+            if (links.bytesLength(row) > 0) {
+                hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
+            }
+        }
+        size += links.size();
+        unsorted.addRange(links, 0, links.size());
+        if (unsorted.encodedBytes() >= runBytes) {
+            finishRun(true);
+        }
+    }
+
+    private void hash(long value) {
+        hashLow = Keys.mix(hashLow + 1) ^ value;
+        hashHigh = Keys.mix(hashHigh + hashLow);
+    }
+
+    /** Returns how many links there were before any was taken. */
+    public long size() {
+        return size;
+    }
+
+    /** Returns a 128-bit hash of the links and their order in the file, which is the same however they were spelled. */
+    public String fingerprint() {
+        return HexFormat.of().toHexDigits(hashHigh) + HexFormat.of().toHexDigits(hashLow);
+    }
+
+    public boolean hasNext() {
+        if (!unsorted.isEmpty()) {
+            finishRun(false);
+            unsorted.clear();
+        }
+        return !runs.isEmpty();
+    }
+
+    /** Returns the window of the next link, once {@link #hasNext} has said that there is one. */
+    public long nextWindow() {
+        return runs.element().window;
+    }
+
+    /** Moves links of the {@linkplain #nextWindow next window} to {@code out}, until it holds {@code maxRows}. */
+    public void take(Rows out, int maxRows) {
+        long window = nextWindow();
+        while (out.size() < maxRows && !runs.isEmpty() && nextWindow() == window) {
+            Run run = runs.remove();
+            int end = run.position;
+            int limit = (int) Math.min(run.block.size(), (long) run.position + maxRows - out.size());
+            while (end < limit && windowOf(run.block, end) == window) {
+                end++;
+            }
+            out.addRange(run.block, run.position, end);
+            if (run.moveTo(end)) {
+                runs.add(run);
+            }
+        }
+    }
+
+    private void finishRun(boolean spill) {
+        int count = unsorted.size();
+        long[] windows = new long[count];
+        long[] rows = new long[count];
+        boolean inOrder = true;
+        for (int row = 0; row < count; row++) {
+            windows[row] = windowOf(unsorted, row);
+            rows[row] = row;
+            inOrder &= row == 0 || windows[row - 1] <= windows[row];
+        }
+        if (!inOrder) {
+            LongArrays.radixSort(windows, rows);
+        }
+        Run run = new Run(runs.size());
+        for (int from = 0; from < count; from += BLOCK_ROWS) {
+            int to = Math.min(count, from + BLOCK_ROWS);
+            Rows block = new Rows(FileLinks.WIDTH, to - from);
+            if (inOrder) {
+                block.addRange(unsorted, from, to);
+            } else {
+                for (int i = from; i < to; i++) {
+                    block.addCopy(unsorted, (int) rows[i]);
+                }
+            }
+            run.blocks.add(spill ? spool.write(block) : () -> block);
+        }
+        unsorted.truncate(0);
+        run.moveTo(0);
+        runs.add(run);
+    }
+
+    private long windowOf(Rows links, int row) {
+        return Math.floorDiv(LinkRows.time(links, row), windowMillis);
+    }
+
+    @Override
+    public void close() {
+        spool.close();
+    }
+
+    /** Sorted blocks, and the place of the next link in them. */
+    private final class Run {
+        final int number;
+        final Queue<Supplier<Rows>> blocks = new ArrayDeque<>();
+        Rows block = new Rows(FileLinks.WIDTH);
+        int position;
+        long window;
+
+        Run(int number) {
+            this.number = number;
+        }
+
+        /** Returns false at the end of the run. */
+        boolean moveTo(int row) {
+            position = row;
+            if (position == block.size()) {
+                if (blocks.isEmpty()) {
+                    return false;
+                }
+                block = blocks.remove().get();
+                position = 0;
+            }
+            window = windowOf(block, position);
+            return true;
+        }
+    }
+}

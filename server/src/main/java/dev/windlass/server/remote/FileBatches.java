@@ -1,0 +1,97 @@
+package dev.windlass.server.remote;
+
+import dev.windlass.api.Rows;
+import dev.windlass.client.Batch;
+import dev.windlass.client.Status;
+import dev.windlass.components.link.LinkEnd;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.server.files.FileLinks;
+import dev.windlass.server.files.SortedLinks;
+import dev.windlass.server.text.CsvWriter;
+import java.io.ByteArrayOutputStream;
+
+/**
+ * Cuts a file's links into batches. The cuts and the keys depend only on the links and the cluster's settings, never on
+ * its state, so a second run sends the very same batches and the cluster knows which it has.
+ */
+final class FileBatches {
+    private static final int MAX_LINKS = 1 << 15;
+    private static final int MAX_WINDOWS = 1_024;
+
+    /** With quotes doubled and a last step added, this stays well under a request's 16 MiB. */
+    private static final int MAX_TEXT_BYTES = 2 << 20;
+
+    private static final int STEP_LINKS = 2_048;
+
+    /** Links in the layout of {@link FileLinks}, in the order of their windows. */
+    record Cut(String key, Rows links, long firstWindow, long lastWindow) {
+        Batch encode() {
+            return links.hasBytes() ? Batch.ofCsv(key, csv(links)) : Batch.ofIntegers(key, triples(links));
+        }
+    }
+
+    private final SortedLinks links;
+    private final Status cluster;
+    private final long lastWindow;
+    private long count;
+
+    /** Leaves the links after {@code lastWindow} where they are. */
+    FileBatches(SortedLinks links, Status cluster, long lastWindow) {
+        this.links = links;
+        this.cluster = cluster;
+        this.lastWindow = lastWindow;
+    }
+
+    boolean hasNext() {
+        return links.hasNext() && links.nextWindow() <= lastWindow;
+    }
+
+    Cut next() {
+        Rows rows = new Rows(FileLinks.WIDTH);
+        long first = links.nextWindow();
+        long last = first;
+        int windows = 1;
+        while (hasNext() && rows.size() < MAX_LINKS && rows.bytesOffset(rows.size()) < MAX_TEXT_BYTES) {
+            long window = links.nextWindow();
+            if (window != last && (++windows > MAX_WINDOWS || !mayShareBatch(first, window))) {
+                break;
+            }
+            last = window;
+            links.take(rows, Math.min(MAX_LINKS, rows.size() + STEP_LINKS));
+        }
+        return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
+    }
+
+    private boolean mayShareBatch(long first, long window) {
+        return cluster.acceptsUntil() || window - cluster.futureWindows() <= first;
+    }
+
+    private static long[] triples(Rows links) {
+        long[] triples = new long[3 * links.size()];
+        for (int row = 0; row < links.size(); row++) {
+            triples[3 * row] = LinkEnd.SRC.key(links, row);
+            triples[3 * row + 1] = LinkEnd.DST.key(links, row);
+            triples[3 * row + 2] = LinkRows.time(links, row);
+        }
+        return triples;
+    }
+
+    private static byte[] csv(Rows links) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(Math.toIntExact(links.encodedBytes()));
+        CsvWriter csv = new CsvWriter(out);
+        csv.row("src", "dst", "time", "kind");
+        for (int row = 0; row < links.size(); row++) {
+            account(csv, LinkEnd.SRC, links, row);
+            account(csv, LinkEnd.DST, links, row);
+            csv.number(LinkRows.time(links, row));
+            csv.text(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+            csv.endRow();
+        }
+        csv.flush();
+        return out.toByteArray();
+    }
+
+    private static void account(CsvWriter csv, LinkEnd end, Rows links, int row) {
+        csv.account(end.key(links, row), links.bytes(), end.textOffset(links, row), end.textLength(links, row));
+    }
+}

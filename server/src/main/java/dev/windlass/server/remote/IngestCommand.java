@@ -1,0 +1,110 @@
+package dev.windlass.server.remote;
+
+import dev.windlass.client.Status;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.client.Window;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.files.FileOptions;
+import dev.windlass.server.files.LinkFile;
+import dev.windlass.server.files.SortedLinks;
+import dev.windlass.server.files.Tally;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.OptionalLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Sends a file to a running cluster. The whole file is read first, so one that cannot be read sends nothing. */
+@Command(
+        name = "ingest",
+        description = "Send a file of links to a cluster. If it is interrupted, run it again: no link counts twice.",
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class IngestCommand extends RemoteCommand {
+    private static final Duration PUBLISH_POLL = Duration.ofSeconds(2);
+
+    @Parameters(paramLabel = "FILE", description = LinkFile.DESCRIPTION)
+    private String file;
+
+    @Option(
+            names = "--keep-open",
+            description = "On the manual clock, leave the file's last window open for more links.")
+    private boolean keepOpen;
+
+    @Option(
+            names = "--patience",
+            paramLabel = "D",
+            defaultValue = "10m",
+            description = "How long to retry a batch. Default: 10m.")
+    private Duration patience;
+
+    @Mixin
+    private FileOptions options;
+
+    @Override
+    int run(WindlassClient impatient) throws InterruptedException {
+        Duration window = Duration.ofMillis(impatient.status().windowMs());
+        Tally tally = new Tally(err());
+        LinkFile.Needs needs = new LinkFile.Needs(/* time= */ true, /* refuseUntimed= */ true, /* weight= */ false);
+        try (SortedLinks links = LinkFile.read(file, options, needs, window, tally);
+                WindlassClient client = connect(patience)) {
+            Status cluster = statusOnceReady(client, tally);
+            Upload upload = new Upload(client, cluster, links, tally);
+            OptionalLong lastWindow = upload.run(System.currentTimeMillis());
+            boolean closes = cluster.isOnManualClock() && !keepOpen && lastWindow.orElse(-1) >= 0;
+            if (closes) {
+                client.advanceWatermark(upload.endOf(lastWindow.orElseThrow()));
+            }
+            System.out.println(tally.summary());
+            if (tally.refused("late") > 0) {
+                tally.say("A late link was not added by this run. An earlier run of the same file may have added it.");
+            }
+            if (closes && tally.accepted() > 0) {
+                awaitPublication(client, lastWindow.orElseThrow(), tally);
+            }
+            return tally.exitCode();
+        } catch (WindlassException e) {
+            tally.say("Stopped after " + tally.accepted() + " accepted links. Run the same command again to finish.");
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** A node that cannot be sure of the first open window may also be wrong about the clock. */
+    private Status statusOnceReady(WindlassClient client, Tally tally) throws InterruptedException {
+        long start = System.nanoTime();
+        while (true) {
+            Status status = client.status();
+            if (status.firstOpenWindow() != null) {
+                return status;
+            }
+            if (System.nanoTime() - start > patience.toNanos()) {
+                throw new CommandFailure("the cluster is not ready: " + status.blockedBy());
+            }
+            tally.progress(() -> "Waiting for the cluster: " + status.blockedBy());
+            Thread.sleep(100);
+        }
+    }
+
+    private static void awaitPublication(WindlassClient client, long number, Tally tally) {
+        while (true) {
+            try {
+                Window last = client.window(number, PUBLISH_POLL).summary();
+                tally.say("Window %d is published: %d accounts in %d components"
+                        .formatted(number, last.accounts(), last.components()));
+                return;
+            } catch (WindlassException e) {
+                if (e.status() == HttpURLConnection.HTTP_GONE) {
+                    return;
+                }
+                if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
+                    throw e;
+                }
+                tally.say("All links are safe. Waiting for window " + number + ": "
+                        + client.status().blockedBy());
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package dev.windlass.server.remote;
+
+import dev.windlass.client.Link;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.Window;
+import dev.windlass.client.WindowReader;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.text.CsvWriter;
+import dev.windlass.server.text.Excerpts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command-line forms of the reads. Each reads one window, names it on standard error, and prints CSV. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ReadCommands {
+    private ReadCommands() {}
+
+    abstract static class Read extends RemoteCommand {
+        @Option(names = "--window", paramLabel = "W", description = "The window's number. Default: the latest.")
+        private @Nullable Long number;
+
+        private final CsvWriter csv = new CsvWriter(System.out);
+
+        abstract void print(WindowReader window) throws IOException;
+
+        @Override
+        final int run(WindlassClient client) throws IOException {
+            WindowReader window = number == null ? client.latest() : client.window(number, Duration.ZERO);
+            err().println("Window " + window.summary().window());
+            print(window);
+            csv.flush();
+            return 0;
+        }
+
+        final void row(@Nullable Object... values) {
+            csv.row(Arrays.stream(values)
+                    .map(value -> Objects.toString(value, ""))
+                    .toArray(String[]::new));
+        }
+    }
+
+    abstract static class Export extends Read {
+        private final WindowReader.Export export;
+
+        Export(WindowReader.Export export) {
+            this.export = export;
+        }
+
+        @Override
+        final void print(WindowReader window) throws IOException {
+            try (InputStream rows = window.csv(export)) {
+                byte[] buffer = new byte[1 << 16];
+                // Stops when the reader of a pipe has gone.
+                for (int count; !System.out.checkError() && (count = rows.read(buffer)) >= 0; ) {
+                    System.out.write(buffer, 0, count);
+                }
+            }
+        }
+    }
+
+    @Command(name = "window", description = "Print a window's totals.")
+    public static final class Summary extends Read {
+        @Override
+        void print(WindowReader window) {
+            Window facts = window.summary();
+            row("window", "start", "end", "links", "accounts", "components", "supersteps");
+            row(
+                    facts.window(),
+                    facts.start(),
+                    facts.end(),
+                    facts.links(),
+                    facts.accounts(),
+                    facts.components(),
+                    facts.supersteps());
+        }
+    }
+
+    @Command(name = "account", description = "Print each account's label and size, which is 0 if it is unseen.")
+    public static final class Account extends Read {
+        @Parameters(paramLabel = "ID", arity = "1..*", description = "An account.")
+        private List<String> ids;
+
+        @Override
+        void print(WindowReader window) {
+            row("account", "label", "size");
+            window.lookup(ids).forEach(account -> row(account.account(), account.label(), account.size()));
+        }
+    }
+
+    @Command(name = "members", description = "Print the members of an account's component.")
+    public static final class Members extends Read {
+        private static final int PAGE = 10_000;
+
+        @Parameters(paramLabel = "ID", description = "Any member.")
+        private String id;
+
+        @Override
+        void print(WindowReader window) {
+            row("account", "label");
+            String cursor = null;
+            do {
+                WindowReader.Members page = window.members(id, PAGE, cursor);
+                page.members().forEach(member -> row(member, page.label()));
+                cursor = page.next();
+            } while (cursor != null && !System.out.checkError());
+        }
+    }
+
+    @Command(name = "top", description = "Print the largest or the fastest-growing components.")
+    public static final class Top extends Read {
+        @Option(names = "--by", paramLabel = "ORDER", description = "size (the default) or growth.")
+        private WindowReader.Order order = WindowReader.Order.SIZE;
+
+        @Option(names = "--limit", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
+        private int limit = 20;
+
+        @Option(names = "--max-size", paramLabel = "N", description = "Leave out larger components.")
+        private @Nullable Long maxSize;
+
+        @Override
+        void print(WindowReader window) {
+            row("label", "size", "growth");
+            window.top(order, limit, maxSize).forEach(top -> row(top.label(), top.size(), top.growth()));
+        }
+    }
+
+    @Command(name = "path", description = "Print links that lead from one account to another, or fail if none do.")
+    public static final class Path extends Read {
+        @Parameters(index = "0", paramLabel = "FROM", description = "An account.")
+        private String from;
+
+        @Parameters(index = "1", paramLabel = "TO", description = "Another.")
+        private String to;
+
+        @Override
+        void print(WindowReader window) {
+            WindowReader.Path path = window.path(from, to);
+            String pair = Excerpts.quote(from) + " and " + Excerpts.quote(to);
+            if (!path.connected()) {
+                throw new CommandFailure(pair + " are not connected");
+            }
+            List<Link> links = path.links();
+            if (links == null) {
+                throw new CommandFailure(pair + " are connected, but by a path too long to list");
+            }
+            row("src", "dst", "time", "kind");
+            links.forEach(link -> row(link.src(), link.dst(), link.time(), link.kind()));
+        }
+    }
+
+    @Command(name = "labels", description = "Print every account's label.")
+    public static final class Labels extends Export {
+        Labels() {
+            super(WindowReader.Export.LABELS);
+        }
+    }
+
+    @Command(name = "merges", description = "Print how the labels changed in a window.")
+    public static final class Merges extends Export {
+        Merges() {
+            super(WindowReader.Export.MERGES);
+        }
+    }
+
+    @Command(name = "links", description = "Print a window's accepted links.")
+    public static final class Links extends Export {
+        Links() {
+            super(WindowReader.Export.LINKS);
+        }
+    }
+}

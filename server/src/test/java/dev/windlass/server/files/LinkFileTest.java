@@ -1,0 +1,201 @@
+package dev.windlass.server.files;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import dev.windlass.server.CommandFailure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LinkFileTest {
+    private static final String ROWS = "1,2,1700000000\ncard#1,007,1700000060\n3,1,1700000120\n";
+    private static final String CLEAN = "src,dst,time\n" + ROWS;
+    private static final List<String> LINKS =
+            List.of("1|2|1700000000000|", "card#1|007|1700000060000|", "3|1|1700000120000|");
+
+    static Stream<Arguments> sameLinks() {
+        return Stream.of(
+                argumentSet("clean", CLEAN),
+                argumentSet("no header", ROWS),
+                argumentSet("semicolons", CLEAN.replace(',', ';')),
+                argumentSet("tabs", ROWS.replace(',', '\t')),
+                argumentSet("pipes", ROWS.replace(',', '|')),
+                argumentSet("aligned with spaces", ROWS.replace(",", "   ").indent(2)),
+                argumentSet("a space after each comma", CLEAN.replace(",", ", ")),
+                argumentSet("BOM and CRLF", "\ufeff" + CLEAN.replace("\n", "\r\n")),
+                argumentSet("CR and no last line end", CLEAN.replace('\n', '\r').strip()),
+                argumentSet("quotes", CLEAN.replaceAll("[^,\n]+", "\"$0\"")),
+                argumentSet(
+                        "quotes and tabs", CLEAN.replaceAll("[^,\n]+", "\"$0\"").replace(',', '\t')),
+                argumentSet(
+                        "quotes and spaces",
+                        CLEAN.replaceAll("[^,\n]+", "\"$0\"").replace(',', ' ')),
+                argumentSet("comments", "# it's \"ours\n% too\n" + CLEAN + "  # end\n// really\n"),
+                argumentSet("blank rows", "\n" + CLEAN.replace("\n", "\n  \n,,\n")),
+                argumentSet("a title", "Links of May, 2024\nExported,2024-06-01\n\n" + CLEAN),
+                argumentSet("a title and no header", "My links\n" + ROWS),
+                argumentSet("Excel's separator line", "sep=;\n" + CLEAN.replace(',', ';')),
+                argumentSet("other names", "From Account,To_Account,TimeStamp\n" + ROWS),
+                argumentSet("names of things", "customer_id,device_id,seen_at\n" + ROWS),
+                argumentSet("unknown names", "foo,bar,time\n" + ROWS),
+                argumentSet("another order", CLEAN.replaceAll("(.*),(.*),(.*)", "$3,x,$2,$1")),
+                argumentSet("a header in a comment", "# " + CLEAN.replaceAll("(.*),(.*),(.*)", "$3\t$2\t$1")),
+                argumentSet("a rating before the time", ROWS.replaceAll("(.*),(.*)", "$1,-10,$2.0")),
+                argumentSet("a separator at the end", CLEAN.replace("\n", ",\n")),
+                argumentSet("two files joined", CLEAN.replace("3,1,", "\ufeffsrc,dst,time\n3,1,")),
+                argumentSet("decimal commas", ROWS.replace(',', ';').replace("\n", ",0\n")),
+                argumentSet(
+                        "dates that a space cuts in two",
+                        "1 2 2023-11-14 22:13:20\ncard#1 007 2023-11-14 22:14:20\n3 1 2023-11-14 22:15:20\n"),
+                argumentSet("JSON lines", """
+                        {"src": 1, "dst": "2", "time": 1700000000, "more": {"src": 9}}
+
+                        {"Time": 1700000060, "SRC": "card#1", "dst": "007", "kind": null}
+                        {"src": 3, "dst": 1, "time": "2023-11-14T22:15:20Z"}
+                        """));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void sameLinks(String text) throws IOException {
+        Reading reading = Reading.of(text);
+
+        assertThat(reading.links()).isEqualTo(LINKS);
+        assertThat(reading.told()).contains("3 accepted, 0 refused").doesNotContain("warning");
+    }
+
+    static Stream<Arguments> stopsWithTheCause() {
+        return Stream.of(
+                argumentSet("empty", "", "empty"),
+                argumentSet("one column", "1\n2\n", "'1', has 1 column"),
+                argumentSet("no src", "dst,time\n1,5\n", "--src and --dst"),
+                argumentSet("too many unknown names", "p,q,r,time\n1,2,3,4\n", "The columns are 'p', 'q', 'r', 'time'"),
+                argumentSet("two times", "src,dst,ts,date\n1,2,3,4\n", "'ts' or 'date'. Choose one with --time"),
+                argumentSet("two separators", "a;b,c\nd;e,f\n", "--separator comma or --separator semicolon"),
+                argumentSet("header or link", "ann,bob\n1,2\n", "line 1, 'ann,bob', could be a header or a link"),
+                argumentSet("an open quote", CLEAN + "\"4,5,6\n7,8,9\n", "line 5 has a quote"),
+                argumentSet("a JSON array", "[\n{\"src\": 1}\n]", "jq -c"),
+                argumentSet("binary", "PK\3\4\0\0\0\0\0\0", "not text"),
+                argumentSet(
+                        "nothing but refusals", "src,dst,time\n" + "1,2,x\n".repeat(500), "none of its first rows"));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void stopsWithTheCause(String text, String message) {
+        assertThatThrownBy(() -> Reading.of(text))
+                .isInstanceOf(CommandFailure.class)
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void idsThatResembleNamesAreNotTakenForAHeader() throws IOException {
+        assertThat(Reading.of("a,b\nb,c\n").links()).containsExactly("a|b|0|", "b|c|0|");
+        assertThat(Reading.of("user1,user2\nuser3,user4\n").links()).hasSize(2);
+        assertThat(Reading.of("{A-1},{B-2}\n%41,/x\n").links()).containsExactly("{A-1}|{B-2}|0|", "%41|/x|0|");
+        assertThat(Reading.of("account,device\nann,phone\n").links()).containsExactly("ann|phone|0|");
+    }
+
+    @Test
+    void optionsSettleWhatIsAmbiguous() throws IOException {
+        assertThat(Reading.of("ann,bob\n1,2\n", "--header").links()).containsExactly("1|2|0|");
+        assertThat(Reading.of("ann,bob\n1,2\n", "--no-header").links()).hasSize(2);
+        assertThat(Reading.of("a;b,c\n", "--separator", "semicolon").links()).containsExactly("a|b,c|0|");
+        assertThat(Reading.of("Title\np,Q,r,s\n1,2,3,4\n", "--src", "q", "--dst", "1", "--time", "s")
+                        .links())
+                .containsExactly("2|1|4|");
+        assertThatThrownBy(() -> Reading.of(CLEAN, "--time", "9")).hasMessageContaining("--time '9' is not a column");
+    }
+
+    @Test
+    void rowsAddUpAndEachRefusalHasItsLine() throws IOException {
+        Reading reading = Reading.of("src,dst,time\n\"a\nb\",2,5\n# note\n1,,5\n1,,6\n1,234,5,6\n1,2,soon\n"
+                + "x".repeat(129) + ",2,5\n\n3,4,7\n");
+
+        assertThat(reading.links()).containsExactly("a\nb|2|5|", "3|4|7|");
+        assertThat(reading.told())
+                .containsSubsequence(
+                        "lines 5-6: invalid: dst",
+                        "line 7: invalid: it has 4 values",
+                        "line 8: invalid: the time 'soon'",
+                        "line 9: invalid: src",
+                        "10 rows read: 2 accepted, 5 refused (5 invalid), 3 skipped");
+    }
+
+    @Test
+    void aBadJsonLineIsRefusedAlone() throws IOException {
+        Reading reading = Reading.of("""
+                {"src": 9223372036854775807, "dst": 2, "time": 5, "kind": "card"}
+                {"src": 1, "dst":
+                {"src": "\\ud800", "dst": 2, "time": 5}
+                {}
+                {"src": 1, "dst": 2, "time": 5} {"src": 3, "dst": 4, "time": 5}
+                """);
+
+        assertThat(reading.links()).containsExactly("9223372036854775807|2|5|card");
+        assertThat(reading.told()).contains("line 2: invalid: it is not valid JSON", "4 refused");
+    }
+
+    @Test
+    void doubtfulIdsAreKeptAndPointedOut() throws IOException {
+        Reading reading = Reading.of("src,dst\n1,NULL\n2,3.0\n#1001,#1002\n");
+
+        assertThat(reading.links()).containsExactly("1|NULL|0|", "2|3.0|0|");
+        assertThat(reading.told())
+                .contains("line 2: warning: 'NULL'", "line 3: warning: '3.0'", "line 4: warning", "--no-comments");
+        assertThat(Reading.of("src,dst\n#1001,#1002\n", "--no-comments").links())
+                .containsExactly("#1001|#1002|0|");
+    }
+
+    @Test
+    void quotesKeepSpacesAndAnOptionalKindIsRead() throws IOException {
+        assertThat(Reading.of("1,2,5\n\" a \", \"b,\"\"\",6,card\n3,4,7\n").links())
+                .containsExactly("1|2|5|", " a |b,\"|6|card", "3|4|7|");
+    }
+
+    @Test
+    void undecodableIdsAreRefusedInsteadOfMerged() throws IOException {
+        byte[] latin = "src,dst\nJos\u00e9,1\nJos\u00e8,2\n".getBytes(ISO_8859_1);
+
+        assertThat(Reading.of(latin, Reading.TIMES).told()).contains("line 2: invalid", "--encoding", "0 accepted");
+        assertThat(Reading.of(latin, Reading.TIMES, "--encoding", "windows-1252")
+                        .links())
+                .containsExactly("Jos\u00e9|1|0|", "Jos\u00e8|2|0|");
+        assertThat(Reading.of(("\ufeff" + CLEAN).getBytes(UTF_16LE), Reading.TIMES)
+                        .links())
+                .isEqualTo(LINKS);
+    }
+
+    @Test
+    void gzipIsReadAndACutOneIsRefused() throws IOException {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
+            gzip.write(CLEAN.getBytes(UTF_8));
+        }
+        byte[] cut = Arrays.copyOf(packed.toByteArray(), packed.size() - 9);
+
+        assertThat(Reading.of(packed.toByteArray(), Reading.TIMES).links()).isEqualTo(LINKS);
+        assertThatThrownBy(() -> Reading.of(cut, Reading.TIMES)).hasMessageContaining("cut short");
+    }
+
+    @Test
+    void theThirdColumnIsAWeightWhenOneIsWanted() throws IOException {
+        Reading reading = Reading.of("1 2 0.5\n2 3\n3 4 7\n".getBytes(UTF_8), new LinkFile.Needs(false, false, true));
+
+        assertThat(reading.links()).containsExactly("1|2|0|", "2|3|0|", "3|4|0|");
+        assertThat(Stream.of(0, 1, 2).map(row -> FileLinks.weight(reading.rows(), row)))
+                .containsExactly(0.5, 1.0, 7.0);
+    }
+}

@@ -1,0 +1,51 @@
+package dev.windlass.server.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkEnd;
+import dev.windlass.components.link.LinkRows;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine;
+
+/** What reading some bytes as a file gave: links as {@code src|dst|time|kind}, and all that the user was told. */
+record Reading(List<String> links, Rows rows, String told) {
+    static final LinkFile.Needs TIMES = new LinkFile.Needs(true, false, false);
+
+    static Reading of(String text, String... options) throws IOException {
+        return of(text.getBytes(UTF_8), TIMES, options);
+    }
+
+    static Reading of(byte[] bytes, LinkFile.Needs needs, String... arguments) throws IOException {
+        FileOptions options = new FileOptions();
+        new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
+        StringWriter told = new StringWriter();
+        Tally tally = new Tally(new PrintWriter(told));
+        Path file = Files.write(Files.createTempFile("links", ""), bytes);
+        Rows rows = new Rows(FileLinks.WIDTH);
+        try (SortedLinks sorted = LinkFile.read(file.toString(), options, needs, Duration.ofDays(100_000), tally)) {
+            while (sorted.hasNext()) {
+                sorted.take(rows, Integer.MAX_VALUE);
+            }
+        } finally {
+            Files.delete(file);
+        }
+        tally.accept(rows.size());
+        tally.say(tally.summary());
+        List<String> links = new ArrayList<>();
+        for (int row = 0; row < rows.size(); row++) {
+            String kind =
+                    new String(rows.bytes(), LinkRows.kindOffset(rows, row), LinkRows.kindLength(rows, row), UTF_8);
+            links.add(LinkEnd.SRC.id(rows, row) + "|" + LinkEnd.DST.id(rows, row) + "|" + LinkRows.time(rows, row) + "|"
+                    + kind);
+        }
+        return new Reading(links, rows, told.toString());
+    }
+}

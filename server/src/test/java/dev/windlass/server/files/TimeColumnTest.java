@@ -1,0 +1,116 @@
+package dev.windlass.server.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimeColumnTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1706708096                      | 2024-01-31T13:34:56Z
+            1706708099.9999999              | 2024-01-31T13:34:59.999Z
+            1706708096,5                    | 2024-01-31T13:34:56.500Z
+            1.706708096e9                   | 2024-01-31T13:34:56Z
+            1706708096789                   | 2024-01-31T13:34:56.789Z
+            1706708096789999                | 2024-01-31T13:34:56.789Z
+            1706708096789999999             | 2024-01-31T13:34:56.789Z
+            59999                           | 1970-01-01T00:00:59.999Z
+            59.999                          | 1970-01-01T00:00:59.999Z
+            2024-01-31T13:34:56.789123Z     | 2024-01-31T13:34:56.789Z
+            2024-01-31t13:34:56z            | 2024-01-31T13:34:56Z
+            2024-01-31 19:04:56+05:30       | 2024-01-31T13:34:56Z
+            2024-01-31 14:34:56 +0100       | 2024-01-31T13:34:56Z
+            2024-01-31 14:34:56.5+01        | 2024-01-31T13:34:56.500Z
+            2024-01-31 13:34:56 UTC         | 2024-01-31T13:34:56Z
+            2024-01-31 01:34:56 PM          | 2024-01-31T13:34:56Z
+            2024-01-31 12:34:56 AM          | 2024-01-31T00:34:56Z
+            2024/1/31 13:34                 | 2024-01-31T13:34:00Z
+            2024-01-31                      | 2024-01-31T00:00:00Z
+            20240131                        | 2024-01-31T00:00:00Z
+            20240131133456                  | 2024-01-31T13:34:56Z
+            01.02.2024 13:34                | 2024-02-01T13:34:00Z
+            31/01/2024 13:34:56             | 2024-01-31T13:34:56Z
+            1/31/2024 1:34 PM               | 2024-01-31T13:34:00Z
+            31-JAN-2024                     | 2024-01-31T00:00:00Z
+            January 31, 2024 13:34          | 2024-01-31T13:34:00Z
+            """)
+    void readsATime(String text, Instant expected) throws IOException {
+        assertThat(times(List.of(text))).containsExactly(expected.toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2024-02-30",
+                "2024-01-31T25:00:00Z",
+                "2024-01-31T13:61:00Z",
+                "1.7E+12",
+                "1706708096000",
+                "1e99",
+                "n/a"
+            })
+    void refusesATimeAndNamesIt(String text) throws IOException {
+        Reading reading = Reading.of("src;dst;time\n1;2;1706708096\n1;2;1706708097\n1;2;" + text);
+
+        assertThat(reading.told()).contains("line 4: invalid: the time '" + text + "'", "2 accepted");
+    }
+
+    @Test
+    void neverGuessesBetweenTwoReadings() throws IOException {
+        assertThatThrownBy(() -> times(List.of("01/02/2024")))
+                .hasMessageContaining("'01/02/2024'")
+                .hasMessageContaining("--date-order");
+        assertThatThrownBy(() -> times(List.of("45322.5"))).hasMessageContaining("--time-unit excel");
+        assertThatThrownBy(() -> times(List.of("60000", "120000000", "180000000")))
+                .hasMessageContaining("--time-unit ms");
+
+        assertThat(times(List.of("01/02/2024"), "--date-order", "mdy")).containsExactly(millis("2024-01-02T00:00:00Z"));
+        assertThat(times(List.of("01/02/2024", "13/02/2024"))).startsWith(millis("2024-02-01T00:00:00Z"));
+        assertThat(times(List.of("45322.5"), "--time-unit", "excel")).containsExactly(millis("2024-01-31T12:00:00Z"));
+    }
+
+    @Test
+    void aColumnsNameGivesItsUnit() throws IOException {
+        assertThat(Reading.of("src,dst,time (s)\n1,2,60\n").links()).containsExactly("1|2|60000|");
+        assertThat(Reading.of("src,dst,time_ms\n1,2,500000000\n").links()).containsExactly("1|2|500000000|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"America/New_York", "Australia/Lord_Howe"})
+    void theFastPathAgreesWithTheJdkAcrossClockChanges(String zone) throws IOException {
+        Random random = new Random(1);
+        List<String> texts = new ArrayList<>();
+        List<Long> expected = new ArrayList<>();
+        for (String day : List.of("2024-03-10", "2024-04-07", "2024-10-06", "2024-11-03")) {
+            for (int i = 0; i < 500; i++) {
+                LocalDateTime time =
+                        LocalDateTime.parse(day + "T00:00").plusNanos(1_000_000L * random.nextInt(14_400_000));
+                texts.add(time.toString());
+                expected.add(time.atZone(ZoneId.of(zone)).toInstant().toEpochMilli());
+            }
+        }
+
+        assertThat(times(texts, "--zone", zone)).isEqualTo(expected);
+    }
+
+    private static List<Long> times(List<String> texts, String... options) throws IOException {
+        return Reading.of("src;dst;time\n1;2;" + String.join("\n1;2;", texts), options).links().stream()
+                .map(link -> Long.valueOf(link.substring("1|2|".length(), link.length() - 1)))
+                .toList();
+    }
+
+    private static long millis(String instant) {
+        return Instant.parse(instant).toEpochMilli();
+    }
+}
