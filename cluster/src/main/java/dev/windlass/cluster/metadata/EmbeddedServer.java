@@ -10,6 +10,9 @@ import java.util.Map;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 
@@ -20,6 +23,7 @@ final class EmbeddedServer extends QuorumPeer {
     /** After an election, every node of a large cluster connects at once. */
     private static final int CONNECTION_BACKLOG = 4_096;
 
+    private final Object promiseLock = new Object();
     private final History history;
     private final HistoryWriter writer;
     private final ZKDatabase database;
@@ -64,11 +68,6 @@ final class EmbeddedServer extends QuorumPeer {
         return getPeerState() != ServerState.LOOKING;
     }
 
-    /** Tells whether this server is part of a working quorum. */
-    boolean isServing() {
-        return getZabState() == ZabState.BROADCAST;
-    }
-
     /** Drops the election's connections, which are then made again. After a long cut they sit in TCP back-off. */
     void reconnectElection() {
         getQuorumCnxManager().softHalt();
@@ -76,14 +75,40 @@ final class EmbeddedServer extends QuorumPeer {
 
     @Override
     public void setAcceptedEpoch(long epoch) throws IOException {
-        writer.promise(epoch);
-        writer.write(() -> super.setAcceptedEpoch(epoch));
+        synchronized (promiseLock) {
+            if (epoch > getAcceptedEpoch()) {
+                writer.write(() -> {
+                    history.promise(epoch);
+                    super.setAcceptedEpoch(epoch);
+                });
+            }
+        }
     }
 
     @Override
     public void setCurrentEpoch(long epoch) throws IOException {
         writer.joinEpoch(epoch, database);
         writer.write(() -> super.setCurrentEpoch(epoch));
+    }
+
+    /**
+     * A voter that has promised a later epoch, in an election that came to nothing, can never follow this leader. So the
+     * leader makes the same promise and steps down, and the next epoch is late enough for all.
+     */
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+        LeaderZooKeeperServer leading = new LeaderZooKeeperServer(files, this, database);
+        return new Leader(this, leading) {
+            @Override
+            public long getEpochToPropose(long voter, long promised) throws InterruptedException, IOException {
+                long epoch = super.getEpochToPropose(voter, promised);
+                if (promised > epoch && leading.isRunning()) {
+                    leading.shutdown();
+                    setAcceptedEpoch(promised);
+                }
+                return epoch;
+            }
+        };
     }
 
     /** A vote must cover all that this voter has acknowledged, and a leader's state may have replaced some of that. */

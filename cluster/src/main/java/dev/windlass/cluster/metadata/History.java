@@ -20,6 +20,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  */
 final class History {
     private static final String SNAPSHOT = FileSnap.SNAPSHOT_FILE_PREFIX;
+    private static final int SPARE_BYTES = 4 << 20;
 
     private final Path root;
     private final Path directory;
@@ -78,6 +79,20 @@ final class History {
         Image image = Image.read(root);
         position = image.position();
         return image;
+    }
+
+    /** Fails unless there is room for a snapshot and a log. Only a real write shows a quota or a failing device. */
+    void checkRoom() throws IOException {
+        long bytes = SPARE_BYTES;
+        for (Path part : parts()) {
+            bytes += Files.size(part);
+        }
+        Path probe = root.resolve("probe");
+        try {
+            Files.write(probe, new byte[Math.toIntExact(bytes)]);
+        } finally {
+            Files.deleteIfExists(probe);
+        }
     }
 
     /** Makes an image the whole history, ready for ZooKeeper to start on. */

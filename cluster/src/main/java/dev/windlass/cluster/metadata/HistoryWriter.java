@@ -39,10 +39,6 @@ final class HistoryWriter extends FileTxnSnapLog {
         return failure;
     }
 
-    void promise(long epoch) throws IOException {
-        write(() -> history.promise(epoch));
-    }
-
     /** Saves the state with which this voter joins an epoch, which ends whatever it had logged in earlier ones. */
     void joinEpoch(long epoch, ZKDatabase database) throws IOException {
         long position = Math.max(database.getDataTreeLastProcessedZxid(), ZxidUtils.makeZxid(epoch, 0));

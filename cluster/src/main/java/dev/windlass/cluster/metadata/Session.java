@@ -4,6 +4,7 @@ import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.Port;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
@@ -18,7 +19,10 @@ final class Session {
     /** Long, so that an idle session costs few pings. Failures are noticed from requests that get no answer. */
     private static final int TIMEOUT_MILLIS = 30_000;
 
-    private static final String CLOSE_TIMEOUT_MILLIS = "500";
+    /** Holds the names of half a million children. */
+    private static final int MAX_REPLY_BYTES = 16 << 20;
+
+    private static final int CLOSE_TIMEOUT_MILLIS = 500;
 
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
@@ -31,8 +35,7 @@ final class Session {
         this.voter = voter;
         ZKClientConfig config = new ZKClientConfig();
         config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-        // The client applies this to blocking calls only, and closing is the only one that is made here.
-        config.setProperty(ZKClientConfig.ZOOKEEPER_REQUEST_TIMEOUT, CLOSE_TIMEOUT_MILLIS);
+        config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
         this.client = new ZooKeeper(address.hostAndPort(Port.ZOOKEEPER_CLIENT), TIMEOUT_MILLIS, this::onEvent, config);
         // The client reports a refused connection to waiting requests, but not to its watcher.
         client.exists("/", false, (code, _, _, _) -> opened.complete(Code.get(code) == Code.OK), null);
@@ -68,15 +71,17 @@ final class Session {
         return lastAnswerNanos - nanos < 0;
     }
 
-    /** Returns at once. Closing waits for the voter, so it gets a thread of its own. */
+    /** Returns at once. The client waits for the voter to confirm, and an interrupt makes it hang up instead. */
     void close() {
-        Thread.ofPlatform().name("metadata-close").daemon().start(() -> {
+        Thread closer = Thread.ofPlatform().name("metadata-close").daemon().start(() -> {
             try {
                 client.close();
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
         });
+        CompletableFuture.delayedExecutor(CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(closer::interrupt);
     }
 
     private void onEvent(WatchedEvent event) {

@@ -4,7 +4,6 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -26,10 +25,9 @@ public final class Voter implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
     /** Elections take well under a second, unless their connections are stuck. */
     private static final int CHECKS_BEFORE_RECONNECTING = 20;
-    /** A start that fails with room on the disk is tried again, in case the room came just after the failure. */
-    private static final int START_ATTEMPTS = 3;
+    /** A start that fails although there was room is tried again, since others may have taken the room meanwhile. */
+    private static final int START_ATTEMPTS = 5;
 
-    private static final long MIN_FREE_BYTES = 8 << 20;
     private static final int EXIT_STATUS = 70;
 
     static {
@@ -126,14 +124,15 @@ public final class Voter implements AutoCloseable {
 
     private void startServer(Image loaded) throws IOException, InterruptedException {
         Image own = loaded;
+        awaitRoom();
         for (int failures = 0; ; own = history.load()) {
-            awaitRoom();
             try {
                 new BootGate(config, history).pass(own);
                 server = EmbeddedServer.start(config, history);
                 return;
             } catch (IOException e) {
-                if (hasRoom() && ++failures == START_ATTEMPTS) {
+                awaitRoom();
+                if (++failures == START_ATTEMPTS) {
                     throw e;
                 }
                 Thread.sleep(RETRY_INTERVAL);
@@ -150,16 +149,18 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    private void awaitRoom() throws IOException, InterruptedException {
+    private void awaitRoom() throws InterruptedException {
         RareLog progress = new RareLog(LOG);
-        while (!hasRoom()) {
-            progress.warn("Node " + config.id() + " cannot vote until there is room in " + history.root());
-            Thread.sleep(RETRY_INTERVAL);
+        while (true) {
+            try {
+                history.checkRoom();
+                return;
+            } catch (IOException e) {
+                progress.warn("Node %d cannot vote until %s takes writes: %s"
+                        .formatted(config.id(), history.root(), e.getMessage()));
+                Thread.sleep(RETRY_INTERVAL);
+            }
         }
-    }
-
-    private boolean hasRoom() throws IOException {
-        return Files.getFileStore(history.root()).getUsableSpace() >= MIN_FREE_BYTES;
     }
 
     /** Skips the shutdown hooks, which would wait for the very threads that have failed. Nothing needs flushing. */

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.zookeeper.CreateMode;
@@ -21,28 +19,19 @@ import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * {@link Metadata} on ZooKeeper, with one znode for each key.
- *
- * <p>A write is sent at most once, so its answer is never the echo of an earlier try. A read is repeated until its time
- * is up.
- */
+/** {@link Metadata} on ZooKeeper, with one znode for each key. */
 public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMetadata.class);
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9.-]{1,200}");
     private static final Duration DEADLINE = Duration.ofSeconds(2);
-    /** A voter that answers nothing for this long is left for another. One that is merely slow is kept. */
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
-
     private static final int ANY_VERSION = -1;
 
     private final NodeConfig config;
-    private final Sessions sessions;
+    private final ZooKeeperClient voters;
 
-    /** Connects when it is first used. */
     public ZooKeeperMetadata(NodeConfig config) {
         this.config = config;
-        this.sessions = new Sessions(config);
+        this.voters = new ZooKeeperClient(config);
     }
 
     /** Blocks until the voters have committed a write. */
@@ -58,7 +47,8 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     public CompletableFuture<Optional<Versioned>> read(String key) {
         String path = pathOf(key);
         // A session's requests take effect in order. ZooKeeper's sync() would not do: a deposed leader can answer it.
-        return call(true, client -> barrier(client).thenCombine(get(client, path), (_, value) -> value));
+        return voters.sendUntilAnswered(
+                DEADLINE, client -> barrier(client).thenCombine(get(client, path), (_, value) -> value));
     }
 
     @Override
@@ -71,64 +61,28 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
         Op write = expectedVersion == ABSENT
                 ? Op.create(path, value, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT)
                 : Op.setData(path, value, expectedVersion);
-        return call(false, client -> commit(client, write));
+        return voters.sendOnce(DEADLINE, client -> commit(client, write));
     }
 
     @Override
     public CompletableFuture<Void> delete(String key) {
         Op delete = Op.delete(pathOf(key), ANY_VERSION);
-        return call(false, client -> commit(client, delete)).thenAccept(_ -> {});
+        return voters.sendOnce(DEADLINE, client -> commit(client, delete)).thenAccept(_ -> {});
     }
 
     @Override
     public void close() {
-        sessions.close();
+        voters.close();
     }
 
     /** Tells whether a quorum committed a write that changes nothing, after every write that was proposed earlier. */
     boolean commitBarrier() throws InterruptedException {
         try {
-            return call(true, ZooKeeperMetadata::barrier).get();
+            return voters.sendUntilAnswered(DEADLINE, ZooKeeperMetadata::barrier)
+                    .get();
         } catch (ExecutionException _) {
             return false;
         }
-    }
-
-    private <T> CompletableFuture<T> call(boolean repeatable, Function<ZooKeeper, CompletableFuture<T>> request) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        send(repeatable, request, result);
-        return result.orTimeout(DEADLINE.toMillis(), TimeUnit.MILLISECONDS);
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends up in result.
-    private <T> void send(
-            boolean repeatable, Function<ZooKeeper, CompletableFuture<T>> request, CompletableFuture<T> result) {
-        sessions.acquire(result, session -> {
-            CompletableFuture<Void> givenUp = new CompletableFuture<>();
-            givenUp.thenRun(() -> {
-                session.retire();
-                if (repeatable) {
-                    send(true, request, result);
-                }
-            });
-            long sentNanos = System.nanoTime();
-            request.apply(session.client()).whenComplete((answer, failure) -> {
-                if (failure == null) {
-                    session.answered();
-                    result.complete(answer);
-                } else {
-                    givenUp.complete(null);
-                    if (!repeatable) {
-                        result.completeExceptionally(failure);
-                    }
-                }
-            });
-            sessions.after(PATIENCE, () -> {
-                if (session.silentSince(sentNanos)) {
-                    givenUp.complete(null);
-                }
-            });
-        });
     }
 
     private static CompletableFuture<Boolean> barrier(ZooKeeper client) {

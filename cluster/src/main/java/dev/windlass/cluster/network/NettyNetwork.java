@@ -23,18 +23,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final Links bulk;
     private volatile Receiver receiver = (_, _) -> {};
 
-    private NettyNetwork(NodeConfig config, long bulkQueueBytes) {
+    private NettyNetwork(NodeConfig config) {
         this.config = config;
         this.control = new Links(config.nodes().size(), CONTROL_QUEUE_BYTES);
-        this.bulk = new Links(config.nodes().size(), bulkQueueBytes);
+        this.bulk = new Links(config.nodes().size(), BULK_QUEUE_BYTES);
     }
 
     public static NettyNetwork start(NodeConfig config) throws IOException {
-        return start(config, BULK_QUEUE_BYTES);
-    }
-
-    static NettyNetwork start(NodeConfig config, long bulkQueueBytes) throws IOException {
-        NettyNetwork network = new NettyNetwork(config, bulkQueueBytes);
+        NettyNetwork network = new NettyNetwork(config);
         ChannelFuture binding = network.bind().awaitUninterruptibly();
         if (!binding.isSuccess()) {
             network.close();

@@ -1,0 +1,53 @@
+package dev.windlass.cluster.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.windlass.cluster.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void itBelongsToOneNodeOfOneClusterSize() throws IOException {
+        open(2, 5).close();
+        assertRefused(3, 5, "belongs to node 2 of 5, but this is node 3 of 5");
+        assertRefused(2, 6, "belongs to node 2 of 5, but this is node 2 of 6");
+        open(2, 5).close();
+    }
+
+    @Test
+    void oneProcessUsesItAtATime() throws IOException {
+        try (var _ = open(0, 1)) {
+            assertRefused(0, 1, "in use");
+        }
+        open(0, 1).close();
+    }
+
+    @Test
+    void aNewerFormatIsRefused() throws IOException {
+        Files.createFile(directory.resolve("windlass-format-2.anything"));
+        assertRefused(0, 1, "has format 2, and this release reads only format 1");
+    }
+
+    @Test
+    void anAbsentDirectoryIsCreated() throws IOException {
+        DurableFiles.deleteTree(directory);
+        open(0, 1).close();
+        assertThat(directory.resolve("windlass-format-1.node-0-of-1")).exists();
+    }
+
+    private DataDirectory open(int id, int nodes) throws IOException {
+        return DataDirectory.open(NodeConfig.onLoopback(id, nodes, 7400, directory));
+    }
+
+    private void assertRefused(int id, int nodes, String reason) {
+        assertThatIOException().isThrownBy(() -> open(id, nodes)).withMessageContaining(reason);
+    }
+}

@@ -1,0 +1,127 @@
+package dev.windlass.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class BootGateTest {
+    private final Counter counter = new Counter();
+
+    @TempDir
+    Path root;
+
+    @Test
+    void withoutTheGateOneOldDiskLosesConfirmedWrites() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            leaveTheOnlySoundCopyOnVoterTwo(voters, Damage.ROLLED_BACK);
+            voters.startWithoutGate(0, 1);
+            voters.awaitServing(0, 1);
+            assertThatThrownBy(() -> counter.advance(voters.client(0), 1))
+                    .hasMessageContaining("a confirmed write was lost");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aBadDiskAndALaggardWaitForTheSoundCopy(Damage damage) throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            leaveTheOnlySoundCopyOnVoterTwo(voters, damage);
+            voters.start(0, 1);
+            Thread.sleep(500);
+            assertThat(voters.passedGate(0) || voters.passedGate(1)).isFalse();
+            voters.start(2);
+            voters.awaitServing(voters.all());
+            voters.stop(2);
+            counter.advance(voters.client(0), 1);
+        }
+    }
+
+    @Test
+    void fiveVotersRecoverFromAnOldDiskWhileAnotherIsDown() throws Exception {
+        try (Voters voters = new Voters(root, 5)) {
+            voters.start(voters.all());
+            voters.awaitServing(voters.all());
+            voters.stop(0, 1, 2);
+            Damage.backUp(voters.disk(2));
+            voters.start(1, 2);
+            voters.awaitServing(1, 2);
+            voters.stop(1);
+            counter.advance(voters.client(2), 10);
+            voters.stop(2, 3, 4);
+            Damage.ROLLED_BACK.applyTo(voters.disk(2), new Random(1));
+
+            voters.start(0, 1, 2);
+            Thread.sleep(500);
+            assertThat(voters.passedGate(2)).isFalse();
+            voters.start(3);
+            counter.advance(voters.client(0), 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void everySizeStartsInAnyOrderAndResumes(int size) throws Exception {
+        try (Voters voters = new Voters(root, size)) {
+            voters.start(voters.all());
+            counter.advance(voters.client(0), 3);
+            voters.stop(voters.all());
+            for (int voter = size - 1; voter >= 0; voter--) {
+                voters.start(voter);
+                Thread.sleep(200);
+            }
+            voters.awaitServing(voters.all());
+            counter.advance(voters.client(0), 1);
+        }
+    }
+
+    @Test
+    void aLoneVoterRefusesToRunOnADamagedDisk() throws Exception {
+        try (Voters voters = new Voters(root, 1)) {
+            voters.start(0);
+            counter.advance(voters.client(0), 10);
+            voters.stop(0);
+            Damage.LOGS_TRUNCATED.applyTo(voters.disk(0), new Random(1));
+            assertThatIOException()
+                    .isThrownBy(() -> Voter.start(voters.config(0)))
+                    .withMessageContaining("no other voter has a whole copy");
+        }
+    }
+
+    @Test
+    void aVoterThatPromisedALaterEpochCanRejoin() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.start(voters.all());
+            voters.awaitServing(voters.all());
+            int follower = (voters.leader() + 1) % 3;
+            counter.advance(voters.client(follower), 3);
+            voters.stop(follower);
+            new History(voters.disk(follower)).promise(7);
+            voters.start(follower);
+            voters.awaitServing(follower);
+            counter.advance(voters.client(follower), 1);
+        }
+    }
+
+    /** Voter 0 misses ten writes, and voter 1, which confirmed them, then suffers the damage. All end up stopped. */
+    private void leaveTheOnlySoundCopyOnVoterTwo(Voters voters, Damage damage) throws Exception {
+        voters.start(voters.all());
+        voters.awaitServing(voters.all());
+        counter.advance(voters.client(1), 10);
+        voters.stop(0, 1);
+        Damage.backUp(voters.disk(1));
+        voters.startWithoutGate(1);
+        counter.advance(voters.client(1), 10);
+        voters.stop(1, 2);
+        damage.applyTo(voters.disk(1), new Random(1));
+    }
+}

@@ -1,0 +1,167 @@
+package dev.windlass.cluster.network;
+
+import static dev.windlass.engine.platform.Network.Lane.BULK;
+import static dev.windlass.engine.platform.Network.Lane.CONTROL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cluster.FreePorts;
+import dev.windlass.cluster.Greeting;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.Port;
+import dev.windlass.engine.platform.Network;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class NettyNetworkTest {
+    private static final byte[] FRAME = {1, 2, 3};
+
+    private final int firstPort = FreePorts.forNodes(3);
+    private final List<NettyNetwork> started = new ArrayList<>();
+    private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+
+    private record Arrival(int sender, byte[] frame) {}
+
+    @AfterEach
+    void stop() {
+        started.forEach(NettyNetwork::close);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void framesOfEverySizeArriveUnchanged(long seed) throws Exception {
+        Random random = new Random(seed);
+        start(0);
+        Network sender = start(2);
+        List<byte[]> frames = new ArrayList<>();
+        for (int i = 0; i < 1_000; i++) {
+            byte[] frame = new byte[random.nextInt(1 << random.nextInt(21))];
+            random.nextBytes(frame);
+            frames.add(frame);
+            sender.send(0, BULK, frame);
+        }
+        for (byte[] frame : frames) {
+            Arrival arrival = arrivals.take();
+            assertThat(arrival.sender).isEqualTo(2);
+            assertThat(Arrays.mismatch(arrival.frame, frame)).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void theLargestFrameArrives() throws Exception {
+        start(0);
+        start(1).send(0, BULK, new byte[Network.MAX_FRAME_BYTES]);
+        assertThat(arrivals.take().frame.length).isEqualTo(Network.MAX_FRAME_BYTES);
+    }
+
+    @Test
+    void manyThreadsSendOnOneLink() throws Exception {
+        start(0);
+        Network sender = start(1);
+        int frames = 50_000;
+        IntStream.range(0, frames)
+                .parallel()
+                .forEach(i ->
+                        sender.send(0, CONTROL, ByteBuffer.allocate(4).putInt(i).array()));
+        long sum = 0;
+        for (int i = 0; i < frames; i++) {
+            sum += ByteBuffer.wrap(arrivals.take().frame).getInt();
+        }
+        assertThat(sum).isEqualTo((long) frames * (frames - 1) / 2);
+    }
+
+    @Test
+    void aPeerIsReachedOnceItStartsAndAgainAfterARestart() throws Exception {
+        Network sender = start(1);
+        for (byte run = 0; run < 2; run++) {
+            sender.send(0, CONTROL, new byte[] {run});
+            NettyNetwork receiver = start(0);
+            Arrival arrival;
+            do {
+                sender.send(0, CONTROL, new byte[] {run});
+                arrival = arrivals.poll(20, TimeUnit.MILLISECONDS);
+            } while (arrival == null);
+            assertThat(arrival.frame).containsExactly(run);
+            receiver.close();
+            arrivals.clear();
+        }
+    }
+
+    @Test
+    void aStuckBulkLaneLeavesControlAlone() throws Exception {
+        Network sender = start(1);
+        try (ServerSocket peer = config(0).listen(Port.ENGINE)) {
+            sender.send(0, BULK, new byte[64 << 20]);
+            try (Socket _ = peer.accept()) {
+                sender.send(0, CONTROL, FRAME);
+                try (Socket control = peer.accept()) {
+                    int length = Greeting.BYTES + FrameHeader.BYTES + FRAME.length;
+                    assertThat(control.getInputStream().readNBytes(length)).endsWith(FRAME);
+                }
+            }
+        }
+    }
+
+    @Test
+    void anythingButWholeFramesFromAPeerClosesTheConnection() throws Exception {
+        start(0);
+        byte[] greeting = Greeting.of(config(1), 0, Port.ENGINE);
+        byte[] newer = greeting.clone();
+        newer[7]++;
+        FrameHeader header = FrameHeader.of(FRAME);
+        NodeConfig otherCluster = NodeConfig.onLoopback(1, 2, firstPort, Path.of("unused"));
+
+        sendUntilClosed(new byte[Greeting.BYTES], header);
+        sendUntilClosed(newer, header);
+        sendUntilClosed(Greeting.of(otherCluster, 0, Port.ENGINE), header);
+        sendUntilClosed(Greeting.of(config(1), 2, Port.ENGINE), header);
+        sendUntilClosed(Greeting.of(config(1), 0, Port.BOOT_GATE), header);
+        sendUntilClosed(greeting, new FrameHeader(Network.MAX_FRAME_BYTES + 1, 0));
+        sendUntilClosed(greeting, new FrameHeader(-1, 0));
+        sendUntilClosed(greeting, new FrameHeader(FRAME.length, header.checksum() + 1));
+        assertThat(arrivals).isEmpty();
+
+        start(1).send(0, CONTROL, FRAME);
+        assertThat(arrivals.take().frame).isEqualTo(FRAME);
+    }
+
+    private void sendUntilClosed(byte[] greeting, FrameHeader header) throws IOException {
+        try (Socket socket = new Socket()) {
+            socket.connect(config(0).listenAddress(Port.ENGINE));
+            ByteBuffer bytes = ByteBuffer.allocate(greeting.length + FrameHeader.BYTES + FRAME.length);
+            bytes.put(greeting)
+                    .putInt(header.length())
+                    .putInt(header.checksum())
+                    .put(FRAME);
+            socket.getOutputStream().write(bytes.array());
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    private NettyNetwork start(int node) throws IOException {
+        NettyNetwork network = NettyNetwork.start(config(node));
+        network.listen((sender, frame) -> arrivals.add(new Arrival(sender, frame)));
+        started.add(network);
+        return network;
+    }
+
+    private NodeConfig config(int node) {
+        return NodeConfig.onLoopback(node, 3, firstPort, Path.of("unused"));
+    }
+}
