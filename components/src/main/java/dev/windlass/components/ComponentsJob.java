@@ -3,6 +3,7 @@ package dev.windlass.components;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
 import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.contraction.Contraction;
 import dev.windlass.components.propagation.Propagation;
 import dev.windlass.components.read.ComponentsReader;
 import java.util.Arrays;
@@ -13,7 +14,8 @@ import java.util.function.Function;
 /** The jobs that keep components. Their stored state differs, so a cluster keeps the job that it started with. */
 @SuppressWarnings("ImmutableEnumChecker") // Jobs hold no state.
 public enum ComponentsJob implements Job {
-    PROPAGATION(new Propagation(), Propagation::reader);
+    PROPAGATION(new Propagation(), Propagation::reader),
+    CONTRACTION(new Contraction(), Contraction::reader);
 
     public static final ComponentsJob DEFAULT = PROPAGATION;
 

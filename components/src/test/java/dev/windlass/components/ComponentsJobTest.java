@@ -1,5 +1,6 @@
 package dev.windlass.components;
 
+import static dev.windlass.components.testing.Harness.assertBalanced;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -9,7 +10,6 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.testing.Graphs;
 import dev.windlass.components.testing.Harness;
-import dev.windlass.engine.local.WindowRun;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ class ComponentsJobTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"PROPAGATION, false", "PROPAGATION, true"})
+    @CsvSource({"PROPAGATION, false", "PROPAGATION, true", "CONTRACTION, false", "CONTRACTION, true"})
     void aHubLeavesTheBusiestPartitionNearTheMedian(ComponentsJob job, boolean text) {
         List<Link> star = Graphs.star(0, 100_000).stream()
                 .map(link -> text ? Graphs.link(AccountId.parse("hub"), AccountId.parse("leaf" + link.dst())) : link)
@@ -106,12 +106,6 @@ class ComponentsJobTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> ComponentsJob.named("gossip"))
                 .withMessageContaining("propagation");
-    }
-
-    private static void assertBalanced(WindowRun run) {
-        long[] work = run.workByPartition().clone();
-        Arrays.sort(work);
-        assertThat(work[work.length - 1]).isLessThanOrEqualTo(work[work.length / 2] * 3 / 2);
     }
 
     /** Varies the first word of a text until a second word of ASCII cancels the difference that it makes to the hash. */

@@ -109,7 +109,8 @@ public class LabelReader implements ComponentsReader {
         return window.ask(queries.find, request);
     }
 
-    protected record Located(long address, Roots.Root root) {}
+    /** An account's own address, and its root. */
+    public record Located(long address, Roots.Root root) {}
 
     /** Asks one partition after another for (partition and offset, part, parts), until it gives a page that is not full. */
     protected abstract class Pages implements Iterator<Labels> {

@@ -25,7 +25,10 @@ public interface RingReader extends ComponentsReader {
      */
     Optional<Members> members(AccountId account, int limit, @Nullable String cursor);
 
-    /** Returns the first {@code limit} rings of at most {@code maxSize} accounts. By growth, only rings that grew. */
+    /**
+     * Returns the first {@code limit} rings of at most {@code maxSize} accounts, and by growth only rings that grew. Of
+     * rings that tie for the last place, any may be left out.
+     */
     List<Ring> top(Order order, int limit, long maxSize);
 
     /** Returns why two accounts are linked. An unseen account is connected to nothing. */
@@ -63,9 +66,9 @@ public interface RingReader extends ComponentsReader {
     record Path(boolean connected, @Nullable List<Link> links) {}
 
     /**
-     * How a ring came to be. It is followed back through the largest part of each merge.
+     * How a ring came to be. It is followed back through the main part of each merge, which is more than half the size of any other.
      *
-     * @param formedWindow the first window in which that line had two accounts, or null for a ring of one
+     * @param formedWindow the window in which the first account of that line appeared, or null for a ring of one
      * @param merges newest first
      * @param more whether there are earlier merges than these
      */

@@ -17,6 +17,7 @@ import dev.windlass.components.testing.Oracle.Component;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.local.WindowRun;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -92,6 +93,13 @@ public final class Harness implements AutoCloseable {
             assertThat(found.sizes()[index] == 0 ? null : component(found, index))
                     .isEqualTo(components.get(asked.get(index)));
         }
+    }
+
+    /** Checks that the busiest partition did at most 1.5 times the work of the median one. */
+    public static void assertBalanced(WindowRun run) {
+        long[] work = run.workByPartition().clone();
+        Arrays.sort(work);
+        assertThat(work[work.length - 1]).isLessThanOrEqualTo(work[work.length / 2] * 3 / 2);
     }
 
     /** Adds the rows of some pages to a map, and checks that none comes twice. */

@@ -1,0 +1,106 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Finish;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.ForestWriter;
+import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.link.AccountId;
+
+/**
+ * Writes a window's result. Each partition attaches its hooked roots to their survivors, and tells each survivor about
+ * its whole <em>group</em> here in one message. So a giant's root hears from each partition once, however much it grows.
+ */
+final class Attachment {
+    /** A survivor's address and the fields below, with the bytes of the label. */
+    static final Channel GROUPS = Channel.byAddress("groups", 5);
+
+    private static final int LABEL = 1;
+    private static final int SIZE = 2;
+
+    /** The size of the largest component that the group's accounts were in before this window. */
+    private static final int LARGEST_PART = 3;
+
+    /** Where the group's records start in the {@link MergeLog}. */
+    private static final int FIRST_MERGE = 4;
+
+    private final LoopContext context;
+    private final Rows received;
+
+    Attachment(LoopContext context) {
+        this.context = context;
+        received = context.rows("groups", GROUPS.width());
+    }
+
+    /** Attaches all hooks, each of which must point to its survivor. */
+    void attach(Superstep step, Hooks hooks) {
+        Grouping bySurvivor = new Grouping(hooks.size(), hooks::pointer);
+        ForestWriter forest = new ForestWriter(step, context.partition());
+        Outbox survivors = step.outbox(GROUPS);
+        Rows merges = new Rows(MergeLog.MERGES.width(), hooks.size());
+        Rows labels = new Rows(GROUPS.width());
+        for (int group = 0; group < bySurvivor.groups(); group++) {
+            long survivor = Handle.address(bySurvivor.key(group));
+            long firstMerge = forest.nextMerge();
+            long size = 0;
+            long largestPart = 0;
+            int smallest = 0;
+            labels.truncate(0);
+            for (int hook = bySurvivor.first(group); hook != Grouping.END; hook = bySurvivor.next(hook)) {
+                int slot = hooks.slot(hook);
+                size += forest.size(slot);
+                largestPart = Math.max(largestPart, forest.carriedSize(slot));
+                int label = forest.addLabel(slot, labels);
+                if (AccountId.compare(labels, label, 0, labels, smallest, 0) < 0) {
+                    smallest = label;
+                }
+                forest.attach(slot, survivor);
+                hooks.copyRecord(hook, merges);
+            }
+            labels.set(smallest, LABEL, labels.get(smallest, 0));
+            labels.set(smallest, 0, survivor);
+            labels.set(smallest, SIZE, size);
+            labels.set(smallest, LARGEST_PART, largestPart);
+            labels.set(smallest, FIRST_MERGE, firstMerge);
+            survivors.sendCopy(labels, smallest);
+        }
+        step.archive(MergeLog.MERGES).append(merges);
+        forest.flush();
+        hooks.dropRecords();
+    }
+
+    void collect(Superstep step) {
+        step.inbox(GROUPS).forEach(batch -> received.addRange(batch, 0, batch.size()));
+    }
+
+    /** Adds the groups to this partition's survivors. */
+    void finish(Finish finish) {
+        Grouping bySurvivor = new Grouping(received.size(), row -> received.get(row, 0));
+        ForestWriter forest = new ForestWriter(finish, context.partition());
+        Rows ownLabel = new Rows(1);
+        for (int survivor = 0; survivor < bySurvivor.groups(); survivor++) {
+            int slot = Keys.addressIndex(bySurvivor.key(survivor));
+            long largestPart = forest.carriedSize(slot);
+            int smallest = bySurvivor.first(survivor);
+            forest.unlist(slot);
+            for (int row = smallest; row != Grouping.END; row = bySurvivor.next(row)) {
+                forest.addGroup(slot, received.get(row, FIRST_MERGE), received.get(row, SIZE));
+                largestPart = Math.max(largestPart, received.get(row, LARGEST_PART));
+                if (AccountId.compare(received, row, LABEL, received, smallest, LABEL) < 0) {
+                    smallest = row;
+                }
+            }
+            ownLabel.truncate(0);
+            if (AccountId.compare(received, smallest, LABEL, ownLabel, forest.addLabel(slot, ownLabel), 0) < 0) {
+                forest.setLabel(slot, received, smallest, LABEL);
+            }
+            forest.list(slot, forest.size(slot) - largestPart);
+        }
+        forest.listNewAccounts(context.window());
+        forest.flush();
+    }
+}

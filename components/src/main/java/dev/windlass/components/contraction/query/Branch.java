@@ -1,0 +1,159 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
+import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.MergeLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A part of a ring's {@linkplain MergeLog tree of members} that has not been read yet. It knows how many members it has,
+ * so a reader can open just as many branches as fill a page, all in one round.
+ */
+record Branch(Kind kind, long address, long members) {
+    /**
+     * From (address, kind, members, number, members wanted, children wanted) to the branch's first children, in order,
+     * and then a branch for the rest. A child is (id, address, kind, members, number), and only a member has an id.
+     */
+    static final Query OPEN = new Query("open-branches", Routing.BY_ADDRESS, Opener::answer);
+
+    private static final int ADDRESS = 1;
+    private static final int KIND = 2;
+    private static final int MEMBERS = 3;
+    private static final int NUMBER = 4;
+    private static final List<Kind> KINDS = List.of(Kind.values());
+
+    enum Kind {
+        /** A root's account, which opens into itself and its groups. */
+        RING,
+        /** A row of {@link MergeLog#GROUPS} and those before it, which open into merges. */
+        GROUPS,
+        /** A row of {@link MergeLog#MERGES} and those after it, which open into members and their former groups. */
+        MERGES,
+        /** An account. */
+        MEMBER
+    }
+
+    /** Opens branches until their children have the wanted members, or are as many as wanted. */
+    static final class Request {
+        private final Rows rows = new Rows(6);
+
+        void add(Branch branch, long membersWanted, int childrenWanted) {
+            int row = rows.add(branch.address, KINDS.indexOf(branch.kind), branch.members, rows.size());
+            rows.set(row, 4, membersWanted);
+            rows.set(row, 5, childrenWanted);
+        }
+
+        /** Hands the row of each member to a consumer, and returns all children in the order of their parents. */
+        List<Branch> send(PublishedWindow window, MemberConsumer members) {
+            List<List<Branch>> childrenByParent = new ArrayList<>();
+            for (int row = 0; row < rows.size(); row++) {
+                childrenByParent.add(new ArrayList<>());
+            }
+            for (Rows answer : window.ask(OPEN, rows)) {
+                for (int row = 0; row < answer.size(); row++) {
+                    Kind kind = KINDS.get((int) answer.get(row, KIND));
+                    if (kind == Kind.MEMBER) {
+                        members.accept(answer, row, 0);
+                    }
+                    childrenByParent
+                            .get((int) answer.get(row, NUMBER))
+                            .add(new Branch(kind, answer.get(row, ADDRESS), answer.get(row, MEMBERS)));
+                }
+            }
+            return childrenByParent.stream().flatMap(List::stream).toList();
+        }
+    }
+
+    /** Takes the id that a row holds in one of its fields and its bytes. */
+    @FunctionalInterface
+    interface MemberConsumer {
+        void accept(Rows rows, int row, int field);
+    }
+
+    /** A partition's side. A branch may come from a client's cursor, so one that leads nowhere just ends. */
+    private static final class Opener {
+        private final int partition;
+        private final TableView accounts;
+        private final BlockReader groups;
+        private final BlockReader merges;
+        private final BlockReader formerRings;
+        private final Rows answer = new Rows(NUMBER + 1);
+        private long number;
+
+        private Opener(PartitionView state) {
+            partition = state.partition();
+            accounts = state.table(Forest.ACCOUNTS);
+            groups = new BlockReader(state.archive(MergeLog.GROUPS));
+            merges = new BlockReader(state.archive(MergeLog.MERGES));
+            formerRings = new BlockReader(state.archive(MergeLog.FORMER_RINGS));
+        }
+
+        static Rows answer(Rows request, PartitionView state) {
+            Opener opener = new Opener(state);
+            for (int row = 0; row < request.size(); row++) {
+                opener.number = request.get(row, 3);
+                opener.open(
+                        KINDS.get((int) request.get(row, 1)),
+                        Keys.addressIndex(request.get(row, 0)),
+                        request.get(row, 2),
+                        request.get(row, 4),
+                        request.get(row, 5));
+            }
+            return opener.answer;
+        }
+
+        private void open(Kind kind, int start, long members, long membersWanted, long childrenWanted) {
+            if (kind == Kind.RING) {
+                addRing(start, members, Forest.newestGroup(accounts, start));
+                return;
+            }
+            BlockReader archive = kind == Kind.GROUPS ? groups : merges;
+            long opened = 0;
+            int row = start;
+            for (int children = 0; opened < members && archive.has(row); children++) {
+                if (opened >= membersWanted || children == childrenWanted) {
+                    add(answer.add(), kind, Keys.address(partition, row), members - opened);
+                    return;
+                }
+                if (kind == Kind.GROUPS) {
+                    long membersAndPrevious = groups.get(row, 1);
+                    add(answer.add(), Kind.MERGES, groups.get(row, 0), Forest.number(membersAndPrevious));
+                    opened += Forest.number(membersAndPrevious);
+                    row = Forest.reference(membersAndPrevious);
+                } else {
+                    opened += addFormerRing(MergeLog.slot(merges.get(row++, 0)));
+                }
+            }
+        }
+
+        /** Adds an attached account and the groups that it had as a root, and returns the size that it had. */
+        private long addFormerRing(int slot) {
+            int formerRing = Forest.formerRing(accounts, slot);
+            long state = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 1);
+            addRing(slot, Forest.sizeIn(state), Forest.reference(state));
+            return Forest.sizeIn(state);
+        }
+
+        private void addRing(int slot, long size, int newestGroup) {
+            add(AccountLayout.addKey(accounts, slot, answer), Kind.MEMBER, Keys.address(partition, slot), 1);
+            if (size > 1) {
+                add(answer.add(), Kind.GROUPS, Keys.address(partition, newestGroup), size - 1);
+            }
+        }
+
+        private void add(int row, Kind kind, long address, long members) {
+            answer.set(row, ADDRESS, address);
+            answer.set(row, KIND, KINDS.indexOf(kind));
+            answer.set(row, MEMBERS, members);
+            answer.set(row, NUMBER, number);
+        }
+    }
+}

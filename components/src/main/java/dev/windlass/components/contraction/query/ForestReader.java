@@ -1,0 +1,77 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.components.common.LabelQueries;
+import dev.windlass.components.common.LabelReader;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.RingReader;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one window of the {@link Forest}. */
+public final class ForestReader extends LabelReader implements RingReader {
+    private static final LabelQueries QUERIES = new LabelQueries(Forest.LAYOUT);
+
+    private final PublishedWindow window;
+
+    public ForestReader(PublishedWindow window) {
+        super(window, QUERIES);
+        this.window = window;
+    }
+
+    public static void declareQueries(Dataflow flow) {
+        QUERIES.declareIn(flow);
+        flow.declare(Branch.OPEN, Merges.MERGES, Merges.IDS, RingHistory.FORMER_RINGS, RingHistory.ARRIVAL);
+        flow.declare(TopRings.BY_SIZE, TopRings.BY_GROWTH, WindowMerges.CHANGED_ROOTS);
+    }
+
+    @Override
+    public Optional<Members> members(AccountId account, int limit, @Nullable String cursor) {
+        checkLimit(limit, MAX_MEMBERS);
+        return locate(account).map(found -> new MemberPages(window, found.root()).page(limit, cursor));
+    }
+
+    @Override
+    public List<Ring> top(Order order, int limit, long maxSize) {
+        checkLimit(limit, MAX_RINGS);
+        return TopRings.read(window, order, limit, maxSize);
+    }
+
+    @Override
+    public Path path(AccountId from, AccountId to) {
+        Located start = locate(from).orElse(null);
+        Located end = locate(to).orElse(null);
+        if (start == null || end == null || !start.root().equals(end.root())) {
+            return new Path(false, List.of());
+        }
+        return new Path(true, new PathSearch(window, start.root().address()).between(start.address(), end.address()));
+    }
+
+    @Override
+    public Iterator<Labels> merges() {
+        return new Pages(WindowMerges.CHANGED_ROOTS, 0, 1) {
+            @Override
+            protected Labels convert(Rows page) {
+                return WindowMerges.withoutKeptLabels(page, label(page));
+            }
+        };
+    }
+
+    @Override
+    public Optional<History> history(AccountId account, int limit) {
+        checkLimit(limit, MAX_MERGES);
+        return locate(account).map(found -> RingHistory.read(window, found.root(), limit));
+    }
+
+    private static void checkLimit(int limit, int max) {
+        if (limit < 1 || limit > max) {
+            throw new IllegalArgumentException("The limit must be from 1 to " + max + ", not " + limit);
+        }
+    }
+}

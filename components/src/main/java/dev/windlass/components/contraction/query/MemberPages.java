@@ -1,0 +1,101 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.common.Roots.Root;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.read.RingReader.Members;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists a ring's members a page at a time. A cursor is the {@linkplain Branch branches} still to be read, at most two for
+ * each level of the tree, and a checksum that ties them to one ring and one window.
+ */
+final class MemberPages {
+    private static final int BRANCH_BYTES = 1 + 2 * Long.BYTES;
+    private static final int MAX_BRANCHES = 256;
+
+    private final PublishedWindow window;
+    private final Root root;
+
+    MemberPages(PublishedWindow window, Root root) {
+        this.window = window;
+        this.root = root;
+    }
+
+    Members page(int limit, @Nullable String cursor) {
+        List<Branch> branches =
+                cursor == null ? List.of(new Branch(Branch.Kind.RING, root.address(), root.size())) : decode(cursor);
+        AccountIds members = new AccountIds();
+        while (members.size() < limit && !branches.isEmpty()) {
+            Branch.Request request = new Branch.Request();
+            int opened = 0;
+            for (long room = (long) limit - members.size(); room > 0 && opened < branches.size(); opened++) {
+                request.add(branches.get(opened), room, limit);
+                room -= branches.get(opened).members();
+            }
+            List<Branch> next = new ArrayList<>(request.send(window, members::addFrom));
+            next.removeIf(child -> child.kind() == Branch.Kind.MEMBER);
+            next.addAll(branches.subList(opened, branches.size()));
+            branches = next;
+        }
+        return new Members(root.label(), root.size(), members, branches.isEmpty() ? null : encode(branches));
+    }
+
+    private String encode(List<Branch> branches) {
+        byte[] bytes = new byte[branches.size() * BRANCH_BYTES + Integer.BYTES];
+        ByteBuffer out = ByteBuffer.wrap(bytes);
+        for (Branch branch : branches) {
+            out.put((byte) (branch.kind() == Branch.Kind.GROUPS ? 0 : 1));
+            out.putLong(branch.address()).putLong(branch.members());
+        }
+        out.putInt(checksum(bytes));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+
+    private List<Branch> decode(String cursor) {
+        byte[] bytes;
+        try {
+            bytes = Base64.getUrlDecoder().decode(cursor);
+        } catch (IllegalArgumentException _) {
+            throw invalidCursor();
+        }
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        if (bytes.length % BRANCH_BYTES != Integer.BYTES
+                || bytes.length / BRANCH_BYTES > MAX_BRANCHES
+                || in.getInt(bytes.length - Integer.BYTES) != checksum(bytes)) {
+            throw invalidCursor();
+        }
+        List<Branch> branches = new ArrayList<>();
+        while (in.remaining() > Integer.BYTES) {
+            Branch branch =
+                    new Branch(in.get() == 0 ? Branch.Kind.GROUPS : Branch.Kind.MERGES, in.getLong(), in.getLong());
+            int partition = Keys.addressPartition(branch.address());
+            if (partition < 0 || partition >= window.partitions() || branch.members() < 1) {
+                throw invalidCursor();
+            }
+            branches.add(branch);
+        }
+        return branches;
+    }
+
+    private int checksum(byte[] cursor) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(window.window())
+                .putLong(root.address())
+                .flip());
+        checksum.update(cursor, 0, cursor.length - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+
+    private IllegalArgumentException invalidCursor() {
+        return new IllegalArgumentException("The cursor is not one of this component in window " + window.window()
+                + ". Pass the previous page's 'next' as it is, and name that page's window");
+    }
+}

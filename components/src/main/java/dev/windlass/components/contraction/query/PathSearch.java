@@ -1,0 +1,159 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.contraction.query.Merges.Hook;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.read.RingReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the path between two connected accounts in the spanning forest of merging links, as a proof-producing union-find
+ * explains an equality (Nieuwenhuis and Oliveras). The latest hook between two accounts is the one that joined them, so
+ * its link is on their path. That leaves a smaller gap on each side of the link. All gaps share each round of questions.
+ */
+final class PathSearch {
+    private final PublishedWindow window;
+    private final long root;
+    private final Map<Long, Hook> hooks = new HashMap<>();
+
+    PathSearch(PublishedWindow window, long root) {
+        this.window = window;
+        this.root = root;
+    }
+
+    /** Returns the links from one address to another, or null if there are too many. */
+    @Nullable
+    List<Link> between(long from, long to) {
+        Gap first = new Gap(from, to);
+        List<Gap> splitOff = new ArrayList<>();
+        search(List.of(first), (gap, latest) -> {
+            Gap rest = gap.splitAt(latest);
+            splitOff.add(rest);
+            return splitOff.size() > RingReader.MAX_PATH_LINKS ? List.of() : List.of(gap, rest);
+        });
+        if (splitOff.size() > RingReader.MAX_PATH_LINKS) {
+            return null;
+        }
+        List<Hook> path = new ArrayList<>();
+        for (Gap gap = first; gap.next != null; gap = gap.next) {
+            path.add(gap.exit);
+        }
+        return Merges.links(window, path);
+    }
+
+    /**
+     * Returns, for each child of the root, the hook whose link leaves the child's former ring on the way to the root. The
+     * child's own hook need not: its link may start in another ring that was hooked under the child first.
+     */
+    List<Hook> exits(List<Long> children) {
+        List<Gap> gaps = children.stream().map(child -> new Gap(child, root)).toList();
+        search(gaps, (gap, latest) -> {
+            if (gap.exit != null && latest.hook.window() < gap.exit.window()) {
+                return List.of();
+            }
+            gap.splitAt(latest);
+            return List.of(gap);
+        });
+        return gaps.stream().map(gap -> Objects.requireNonNull(gap.exit)).toList();
+    }
+
+    /** Shows each gap that is not empty its latest hook, and goes on with the gaps that this returns. */
+    private void search(List<Gap> gaps, BiFunction<Gap, Crossing, List<Gap>> visitor) {
+        Deque<Gap> open = new ArrayDeque<>(gaps);
+        while (true) {
+            Set<Long> missing = new HashSet<>();
+            Deque<Gap> blocked = new ArrayDeque<>();
+            while (!open.isEmpty()) {
+                Gap gap = open.pop();
+                if (gap.from != gap.to) {
+                    latestHook(gap, missing)
+                            .ifPresentOrElse(latest -> open.addAll(visitor.apply(gap, latest)), () -> blocked.add(gap));
+                }
+            }
+            if (blocked.isEmpty()) {
+                return;
+            }
+            Map<Long, Hook> fetched = Merges.fetch(window, missing);
+            if (fetched.isEmpty()) {
+                throw new IllegalStateException("The stored hooks do not join two accounts of one component");
+            }
+            hooks.putAll(fetched);
+            open.addAll(blocked);
+        }
+    }
+
+    /** Returns the latest hook between a gap's ends, or else notes which hooks to fetch first. */
+    private Optional<Crossing> latestHook(Gap gap, Set<Long> missing) {
+        List<Long> aboveFrom = ancestors(gap.from);
+        List<Long> aboveTo = ancestors(gap.to);
+        if (!aboveFrom.getLast().equals(aboveTo.getLast())) {
+            Collections.addAll(missing, aboveFrom.getLast(), aboveTo.getLast());
+            missing.remove(root);
+            return Optional.empty();
+        }
+        while (!aboveFrom.isEmpty() && !aboveTo.isEmpty() && aboveFrom.getLast().equals(aboveTo.getLast())) {
+            aboveFrom.removeLast();
+            aboveTo.removeLast();
+        }
+        List<Hook> between = new ArrayList<>();
+        aboveFrom.forEach(address -> between.add(hooks.get(address)));
+        aboveTo.forEach(address -> between.add(hooks.get(address)));
+        Hook latest = Collections.max(between, Hook.OLDEST_FIRST);
+        return Optional.of(
+                between.indexOf(latest) < aboveFrom.size()
+                        ? new Crossing(latest.nearAccount(), latest, latest.farAccount())
+                        : new Crossing(latest.farAccount(), latest, latest.nearAccount()));
+    }
+
+    /** Returns an address and those above it, as far as their hooks have been fetched. */
+    private List<Long> ancestors(long address) {
+        List<Long> ancestors = new ArrayList<>(List.of(address));
+        for (Hook hook = hooks.get(address); hook != null; hook = hooks.get(hook.target())) {
+            ancestors.add(hook.target());
+        }
+        return ancestors;
+    }
+
+    /** A hook's link, with its accounts in the order in which the path passes them. */
+    private record Crossing(long before, Hook hook, long after) {}
+
+    /** A stretch of the path whose links are not known yet. The link of {@code exit} leads to the next. */
+    private static final class Gap {
+        final long from;
+        long to;
+
+        @Nullable
+        Hook exit;
+
+        @Nullable
+        Gap next;
+
+        Gap(long from, long to) {
+            this.from = from;
+            this.to = to;
+        }
+
+        /** Ends this gap before a link, and returns the gap after it. */
+        Gap splitAt(Crossing crossing) {
+            Gap rest = new Gap(crossing.after, to);
+            rest.exit = exit;
+            rest.next = next;
+            to = crossing.before;
+            exit = crossing.hook;
+            next = rest;
+            return rest;
+        }
+    }
+}

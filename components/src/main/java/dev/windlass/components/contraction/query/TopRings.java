@@ -1,0 +1,119 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
+import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.SizeIndex;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.read.RingReader.Order;
+import dev.windlass.components.read.RingReader.Ring;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
+
+/** Finds the largest and the fastest-growing rings in the {@link SizeIndex}. Each partition offers its own first few. */
+final class TopRings {
+    /** Both go from (0, limit, largest size) to rows of (label, size, growth). */
+    static final Query BY_SIZE =
+            new Query("top-by-size", Routing.BY_ADDRESS, (request, state) -> new TopRings(request, state).bySize());
+
+    static final Query BY_GROWTH =
+            new Query("top-by-growth", Routing.BY_ADDRESS, (request, state) -> new TopRings(request, state).byGrowth());
+
+    private final long limit;
+    private final long maxSize;
+    private final TableView accounts;
+    private final TableView labelTexts;
+    private final TableView sizes;
+    private final BlockReader entries;
+    private final int firstEntryOfWindow;
+    private final Rows answer = new Rows(3);
+
+    private TopRings(Rows request, PartitionView state) {
+        limit = request.get(0, 1);
+        maxSize = request.get(0, 2);
+        accounts = state.table(Forest.ACCOUNTS);
+        labelTexts = state.table(AccountLayout.LABEL_TEXTS);
+        sizes = state.table(SizeIndex.SIZES);
+        entries = new BlockReader(state.archive(SizeIndex.ENTRIES));
+        firstEntryOfWindow = state.archiveBefore(SizeIndex.ENTRIES).size();
+    }
+
+    static List<Ring> read(PublishedWindow window, Order order, int limit, long maxSize) {
+        Rows request = new Rows(3);
+        request.add(0, limit, maxSize);
+        int field = order == Order.SIZE ? 1 : 2;
+        Comparator<Ring> ranking = Comparator.comparingLong(order == Order.SIZE ? Ring::size : Ring::growth);
+        PriorityQueue<Ring> top = new PriorityQueue<>(ranking);
+        long threshold = 0;
+        for (Rows answer : window.askAll(order == Order.SIZE ? BY_SIZE : BY_GROWTH, request)) {
+            for (int row = 0; row < answer.size(); row++) {
+                if (answer.get(row, field) > threshold) {
+                    top.add(new Ring(AccountId.read(answer, row, 0), answer.get(row, 1), answer.get(row, 2)));
+                    if (top.size() > limit) {
+                        Ring dropped = top.remove();
+                        threshold = order == Order.SIZE ? dropped.size() : dropped.growth();
+                    }
+                }
+            }
+        }
+        List<Ring> rings = new ArrayList<>(top);
+        rings.sort(ranking.reversed().thenComparing(Ring::label));
+        return rings;
+    }
+
+    private Rows bySize() {
+        int[] largestFirst = IntStream.range(0, sizes.size())
+                .filter(slot -> sizes.get(slot, SizeIndex.ROOTS) > 0 && sizes.get(slot, 0) <= maxSize)
+                .boxed()
+                .sorted(Comparator.comparingLong(slot -> -sizes.get(slot, 0)))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        for (int slot : largestFirst) {
+            long end = Math.min(limit, answer.size() + sizes.get(slot, SizeIndex.ROOTS));
+            int entry = (int) sizes.get(slot, SizeIndex.NEWEST);
+            for (; answer.size() < end; entry = Forest.reference(entries.get(entry, 0))) {
+                int root = rootOf(entry);
+                if (Forest.isRoot(accounts, root) && Forest.size(accounts, root) == sizes.get(slot, 0)) {
+                    add(root, entry >= firstEntryOfWindow ? entries.get(entry, 1) : 0);
+                }
+            }
+        }
+        return answer;
+    }
+
+    private Rows byGrowth() {
+        PriorityQueue<Grown> top = new PriorityQueue<>(Comparator.comparingLong(Grown::growth));
+        long threshold = 0;
+        for (int entry = firstEntryOfWindow; entries.has(entry); entry++) {
+            long growth = entries.get(entry, 1);
+            if (growth > threshold && Forest.size(accounts, rootOf(entry)) <= maxSize) {
+                top.add(new Grown(rootOf(entry), growth));
+                if (top.size() > limit) {
+                    threshold = top.remove().growth;
+                }
+            }
+        }
+        top.forEach(grown -> add(grown.root, grown.growth));
+        return answer;
+    }
+
+    private int rootOf(int entry) {
+        return (int) Forest.number(entries.get(entry, 0));
+    }
+
+    private void add(int root, long growth) {
+        int row = Forest.LAYOUT.addLabel(accounts, labelTexts, root, answer);
+        answer.set(row, 1, Forest.size(accounts, root));
+        answer.set(row, 2, growth);
+    }
+
+    private record Grown(int root, long growth) {}
+}

@@ -1,0 +1,141 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import dev.windlass.components.common.AccountLayout;
+
+/**
+ * The layout of an account's row: its id, a value and a state. The state packs a kind, a number and a reference.
+ *
+ * <pre>
+ * kind           value             number           reference
+ * OWN_LABEL                        size - 1         newest of its groups
+ * INTEGER_LABEL  the label         size - 1         newest of its groups
+ * TEXT_LABEL     slot of the text  size - 1         newest of its groups
+ * ATTACHED       parent's address  row of its merge its former ring, unless it was alone
+ * </pre>
+ *
+ * <p>So a new row of zeros is a component of one. An attached account's row never changes again. Its parent is the root
+ * that survived that window, which was at least half its size, so the depth is logarithmic.
+ */
+public final class Forest {
+    public static final TableSpec ACCOUNTS = new TableSpec("forest", 3);
+
+    /** For each window that brought this partition new accounts: the window, and the first new slot. */
+    public static final ArchiveSpec ARRIVALS = new ArchiveSpec("arrivals", 2);
+
+    /** The reference to no row. */
+    public static final int NONE = -1;
+
+    static final int VALUE = 1;
+    static final int STATE = 2;
+
+    static final int OWN_LABEL = 0;
+    static final int INTEGER_LABEL = 1;
+    static final int TEXT_LABEL = 2;
+    static final int ATTACHED = 3;
+
+    private static final int REFERENCE_BITS = 28;
+    private static final int KIND_SHIFT = 62;
+    private static final int MAX_REFERENCE = (1 << REFERENCE_BITS) - 2;
+    private static final long MAX_NUMBER = (1L << (KIND_SHIFT - REFERENCE_BITS)) - 1;
+
+    public static final AccountLayout LAYOUT = new AccountLayout() {
+        @Override
+        public TableSpec table() {
+            return ACCOUNTS;
+        }
+
+        @Override
+        public long parent(TableView accounts, int partition, int slot) {
+            return isRoot(accounts, slot) ? Keys.address(partition, slot) : Forest.parent(accounts, slot);
+        }
+
+        @Override
+        public long size(TableView accounts, int slot) {
+            return Forest.size(accounts, slot);
+        }
+
+        @Override
+        public int addLabel(TableView accounts, TableView labelTexts, int slot, Rows out) {
+            return Forest.addLabel(
+                    accounts, labelTexts, slot, accounts.get(slot, VALUE), accounts.get(slot, STATE), out);
+        }
+    };
+
+    private Forest() {}
+
+    public static boolean isRoot(TableView accounts, int slot) {
+        return kind(accounts.get(slot, STATE)) != ATTACHED;
+    }
+
+    /** Returns the size of a root's component. */
+    public static long size(TableView accounts, int slot) {
+        return sizeIn(accounts.get(slot, STATE));
+    }
+
+    /** Returns the row of a root's newest {@linkplain MergeLog#GROUPS group}, or {@link #NONE}. */
+    public static int newestGroup(TableView accounts, int slot) {
+        return reference(accounts.get(slot, STATE));
+    }
+
+    /** Returns the address of an attached account's parent. */
+    public static long parent(TableView accounts, int slot) {
+        return accounts.get(slot, VALUE);
+    }
+
+    /** Returns the row of an attached account's {@linkplain MergeLog#MERGES merge}. */
+    public static int merge(TableView accounts, int slot) {
+        return (int) number(accounts.get(slot, STATE));
+    }
+
+    /** Returns the row of an attached account's {@linkplain MergeLog#FORMER_RINGS former ring}, or {@link #NONE}. */
+    public static int formerRing(TableView accounts, int slot) {
+        return reference(accounts.get(slot, STATE));
+    }
+
+    /** Adds a row whose key is the label that a root has, or had, with this value and state. */
+    public static int addLabel(TableView accounts, TableView labelTexts, int slot, long value, long state, Rows out) {
+        return switch (kind(state)) {
+            case OWN_LABEL -> AccountLayout.addKey(accounts, slot, out);
+            case INTEGER_LABEL -> out.add(value);
+            case TEXT_LABEL -> AccountLayout.addKey(labelTexts, (int) value, out);
+            default -> throw new IllegalStateException("The account in slot " + slot + " is not a root");
+        };
+    }
+
+    /** Returns the size in a root's state. */
+    public static long sizeIn(long state) {
+        return number(state) + 1;
+    }
+
+    /** Returns the number in a state, or in anything else that {@link #pack} made. */
+    public static long number(long packed) {
+        return (packed >>> REFERENCE_BITS) & MAX_NUMBER;
+    }
+
+    /** Returns the reference in a state, or in anything else that {@link #pack} made. */
+    public static int reference(long packed) {
+        return (int) (packed & ((1 << REFERENCE_BITS) - 1)) - 1;
+    }
+
+    static int kind(long state) {
+        return (int) (state >>> KIND_SHIFT);
+    }
+
+    static long state(int kind, long number, int reference) {
+        return (long) kind << KIND_SHIFT | pack(number, reference);
+    }
+
+    /** Packs a number of 34 bits, and a slot or row of 28 bits, or {@link #NONE}. */
+    static long pack(long number, int reference) {
+        if (number > MAX_NUMBER || reference > MAX_REFERENCE) {
+            throw new IllegalStateException(
+                    "Contraction holds at most 2^34 accounts in a component, and 2^28 accounts or merges in a partition");
+        }
+        return number << REFERENCE_BITS | (reference + 1);
+    }
+}

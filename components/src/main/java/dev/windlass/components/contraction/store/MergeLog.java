@@ -1,0 +1,41 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.ArchiveSpec;
+
+/**
+ * The archives that say how each component was put together.
+ *
+ * <p>The roots of one partition that a window attaches to one survivor are a <em>group</em>, whose merges are stored
+ * side by side at that partition. The survivor keeps a linked list of its groups. A component's members are its root,
+ * the accounts in its groups, and the members of the rings that those accounts were roots of.
+ */
+public final class MergeLog {
+    /**
+     * One row for each attached account: the {@link Edge} that hooked it, and the window. The near field holds the
+     * account's slot and the hook's order in its window, and the far field the address of the hook's target. The link's
+     * near account was joined to this one, and its far account to the target, by hooks earlier in the order.
+     */
+    public static final ArchiveSpec MERGES = new ArchiveSpec("merges", Edge.WIDTH + 1);
+
+    /** At the survivor: the address of a group's first merge, then its count of members and the previous group. */
+    public static final ArchiveSpec GROUPS = new ArchiveSpec("merge-groups", 2);
+
+    /** The value and state that a root of several accounts had in the {@link Forest} when it was attached. */
+    public static final ArchiveSpec FORMER_RINGS = new ArchiveSpec("former-rings", 2);
+
+    public static final int WINDOW = Edge.WIDTH;
+
+    private MergeLog() {}
+
+    public static long slotAndOrder(int slot, long order) {
+        return Forest.pack(order, slot);
+    }
+
+    public static int slot(long slotAndOrder) {
+        return Forest.reference(slotAndOrder);
+    }
+
+    public static long order(long slotAndOrder) {
+        return Forest.number(slotAndOrder);
+    }
+}

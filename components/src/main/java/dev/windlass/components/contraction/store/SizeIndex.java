@@ -1,0 +1,30 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+
+/**
+ * Finds one partition's roots by size, without a scan of its accounts. Each size has a linked list of the roots that
+ * reached it. An entry goes stale when its root grows or is attached, which a reader sees in the {@link Forest}.
+ */
+public final class SizeIndex {
+    /** A size, how many roots have it now, and the newest entry of its list. */
+    public static final TableSpec SIZES = new TableSpec("sizes", 3);
+
+    /** A root's slot and the previous entry of its size, then how much it grew in the window that added the entry. */
+    public static final ArchiveSpec ENTRIES = new ArchiveSpec("size-entries", 2);
+
+    public static final int ROOTS = 1;
+    public static final int NEWEST = 2;
+
+    private SizeIndex() {}
+
+    public static long countRoots(TableView sizes) {
+        long roots = 0;
+        for (int slot = 0; slot < sizes.size(); slot++) {
+            roots += sizes.get(slot, ROOTS);
+        }
+        return roots;
+    }
+}

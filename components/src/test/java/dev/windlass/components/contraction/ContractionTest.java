@@ -1,0 +1,89 @@
+package dev.windlass.components.contraction;
+
+import static dev.windlass.components.testing.Harness.assertBalanced;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.testing.Graphs;
+import dev.windlass.components.testing.Harness;
+import dev.windlass.engine.local.WindowRun;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bounds on a window's cost, by counts. */
+class ContractionTest {
+    private static final int PARTITIONS = 64;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ascending", "descending", "shuffled"})
+    void aChainTakesFewSuperstepsInAnyOrder(String order) {
+        List<Long> ids = new ArrayList<>(LongStream.range(0, 200_000).boxed().toList());
+        switch (order) {
+            case "descending" -> Collections.reverse(ids);
+            case "shuffled" -> Collections.shuffle(ids, new Random(1));
+            default -> {}
+        }
+        try (Harness harness = new Harness(ComponentsJob.CONTRACTION, PARTITIONS)) {
+            assertThat(harness.run(Graphs.chain(ids)).supersteps()).isLessThanOrEqualTo(40);
+            harness.assertExact(0);
+        }
+    }
+
+    @Test
+    void aChainOfEverLargerRingsTakesFewSupersteps() {
+        List<Link> rings = new ArrayList<>();
+        List<Long> centres = new ArrayList<>();
+        for (int leaves = 1; leaves <= 400; leaves++) {
+            centres.add(1_000L * leaves);
+            rings.addAll(Graphs.star(centres.getLast(), leaves));
+        }
+        try (Harness harness = new Harness(new Contraction(0), Contraction::reader, PARTITIONS, false)) {
+            harness.run(rings);
+
+            assertThat(harness.run(Graphs.chain(centres)).supersteps()).isLessThanOrEqualTo(64);
+            harness.assertExact(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 50_000})
+    void aBridgeCostsTheSameWhateverItJoins(int leaves) {
+        try (Harness harness = new Harness(ComponentsJob.CONTRACTION, PARTITIONS)) {
+            harness.run(Graphs.star(0, leaves));
+            harness.run(Graphs.star(1_000_000, leaves));
+
+            WindowRun bridge = harness.run(List.of(Graphs.link(7, 1_000_007)));
+
+            assertThat(bridge.supersteps()).isLessThanOrEqualTo(9);
+            assertThat(bridge.messages()).isLessThanOrEqualTo(13);
+            harness.assertExact(2);
+        }
+    }
+
+    @Test
+    void neitherAGiantsRootNorANewHubAmongLargerRingsDrawsACrowd() {
+        int pairs = 60_000;
+        try (Harness harness = new Harness(new Contraction(100), Contraction::reader, PARTITIONS, false)) {
+            harness.run(LongStream.range(0, pairs)
+                    .mapToObj(pair -> Graphs.link(2 * pair, 2 * pair + 1))
+                    .toList());
+
+            // The hub ranks below every ring, so each edge would be proposed to it.
+            assertBalanced(harness.run(LongStream.range(0, pairs)
+                    .mapToObj(pair -> Graphs.link(-1, 2 * pair))
+                    .toList()));
+            // Every link now climbs two levels, to one root.
+            assertBalanced(harness.run(LongStream.range(0, 2L * pairs)
+                    .mapToObj(member -> Graphs.link(member, 1_000_000 + member))
+                    .toList()));
+            harness.assertExact(2);
+        }
+    }
+}
