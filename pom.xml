@@ -171,6 +171,12 @@
 
   <profiles>
     <profile>
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
+    <profile>
       <id>lint</id>
       <properties>
         <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone>

@@ -7,13 +7,11 @@ import java.util.function.Consumer;
 
 /** Analysts who each look up one account a second in the latest window, whether or not their last answer has come. */
 public record Analysts(ClusterClient cluster, Plan plan, int count) {
-    /**
-     * Runs from the moment the first measured window is published, so that there is one to read, until the last one ends.
-     */
+    /** Waits for the first measured window, so that there is one to read, and goes on for as long as the others last. */
     public void run(Latencies latencies, Consumer<Lookup> answers) throws InterruptedException {
         cluster.awaitWindow(plan.measured().getFirst().number());
         long startMs = System.currentTimeMillis();
-        long lookups = (plan.endMs(plan.measured().getLast()) - startMs) * count / 1000;
+        long lookups = (plan.measured().size() - 1) * plan.windowMs() * count / 1000;
         try (Tasks tasks = new Tasks(count)) {
             for (long i = 0; i < lookups; i++) {
                 String account = plan.account(
