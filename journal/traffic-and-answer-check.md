@@ -51,7 +51,7 @@ A slow peer flatters us, so both were tuned. Seconds for a window of payments, o
 
 Huge pages made little difference on this machine, against our expectation. They stay on.
 
-Flink keeps no state between batch jobs, and reading the whole graph into each would have been most of its time. So the
+Flink keeps no state between batch jobs, and we did not want to charge it for reading the whole graph into each. So the
 labels stay in hash maps beside it and Flink runs only the iteration. Windows 4 to 6 of payments; the first took about 11 s:
 
 | Flink 1.20.5, on JDK 25 | Seconds |

@@ -73,6 +73,13 @@ class AnswerCheckTest {
     }
 
     @Test
+    void aStalledExportEndsTheRunInsteadOfHangingIt() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(Fault.STALLED_EXPORT)) {
+            assertThat(bench(cluster, "manual --patience 2s").err()).contains("/v1/labels", "had no answer for 2 s");
+        }
+    }
+
+    @Test
     void theSharesOfAnExportAddUpOnlyIfAllAreThere() throws IOException {
         try (FakeCluster cluster = new FakeCluster(Fault.NONE)) {
             bench(cluster, "manual");

@@ -43,6 +43,7 @@ final class FakeCluster implements AutoCloseable {
         WRONG_COUNT,
         LOST_LINK,
         REJECTED_LINK,
+        STALLED_EXPORT,
         /** Answers every export from the latest window. */
         NO_HISTORY
     }
@@ -176,9 +177,12 @@ final class FakeCluster implements AutoCloseable {
                 fault == Fault.FLAKY && cutExports.add(exchange.getRequestURI().toString());
         exchange.getResponseHeaders().add("Windlass-Window", Long.toString(window));
         exchange.sendResponseHeaders(200, csv.length);
-        exchange.getResponseBody().write(csv, 0, cut ? csv.length / 2 : csv.length);
+        boolean stall = fault == Fault.STALLED_EXPORT;
+        exchange.getResponseBody().write(csv, 0, cut || stall ? csv.length / 2 : csv.length);
         exchange.getResponseBody().flush();
-        exchange.getResponseBody().close();
+        if (!stall) {
+            exchange.getResponseBody().close();
+        }
     }
 
     private Map<String, NavigableSet<String>> components(long window) {

@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -23,6 +25,10 @@ public record LabelExport(long window, int part, int parts) {
         return nodes.untilAnswered(path, node -> {
             HttpResponse<InputStream> response = nodes.send(
                     HttpRequest.newBuilder(node.resolve(path)).timeout(nodes.patience()), BodyHandlers.ofInputStream());
+            // A request's time-out ends with the reply's headers, and a body may stall too.
+            CompletableFuture<Boolean> finished = new CompletableFuture<>();
+            var _ = finished.orTimeout(nodes.patience().toMillis(), TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> abandon(response.body()));
             try (var lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8), BUFFER_CHARS)) {
                 String header = String.valueOf(lines.readLine());
                 Nodes.requireOk(response, header);
@@ -33,7 +39,18 @@ public record LabelExport(long window, int part, int parts) {
                 return reducer.apply(lines.lines());
             } catch (UncheckedIOException e) {
                 throw new IOException("the export was cut", e);
+            } finally {
+                finished.complete(true);
             }
         });
+    }
+
+    private static boolean abandon(InputStream body) {
+        try {
+            body.close();
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }
