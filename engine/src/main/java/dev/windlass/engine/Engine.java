@@ -20,6 +20,9 @@ public interface Engine {
      */
     Verdict submit(Submission submission);
 
+    /** Notes that the caller has turned input away for lack of room, so that its windows are kept open for a retry. */
+    default void notePushBack() {}
+
     /** Closes every window that ends at or before {@code time}. Needs the manual clock. */
     void advanceWatermark(long time);
 

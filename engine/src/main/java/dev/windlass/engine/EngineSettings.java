@@ -35,6 +35,9 @@ public record EngineSettings(
     public static final int DEFAULT_MAX_SUPERSTEPS = 1_000_000;
     public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(1);
 
+    /** Later windows take no input and never close, so that sums of window numbers cannot overflow. */
+    public static final long LAST_WINDOW = Long.MAX_VALUE / 4;
+
     private static final int MIN_DEFAULT_KEPT_WINDOWS = 1_440;
 
     public EngineSettings {

@@ -7,9 +7,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Real time, with fibers as virtual threads that hold one lock while it is their turn. */
 public final class ThreadScheduler implements Scheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
+    private static final int INTERNAL_ERROR_STATUS = 70;
+
     /** Threads beyond the cores, so that a short query does not queue behind the steps of a loop. */
     private static final int SPARE_THREADS = 2;
 
@@ -48,6 +53,10 @@ public final class ThreadScheduler implements Scheduler {
             turn.lock();
             try {
                 fiber.run();
+            } catch (RuntimeException | Error e) {
+                // The node's state is now unknown. Dying is a fault that the cluster is built to survive.
+                LOG.error("Stopping this node: {}", e.getMessage(), e);
+                Runtime.getRuntime().halt(INTERNAL_ERROR_STATUS);
             } finally {
                 turn.unlock();
             }

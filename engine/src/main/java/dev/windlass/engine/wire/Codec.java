@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes and reads one type, in a layout that follows from its declaration.
  *
- * <p>Numbers are little-endian. An array, list or string is its length and then its elements. A record is a byte that
- * tells it from null, and then its components in order. An enum, or a member of a sealed interface, is known by its
+ * <p>Numbers are little-endian. An array, list or string is its length and then its elements. A record is its components
+ * in order. It and a boxed number start with a byte that tells them from null. An enum, or a member of a sealed interface, is known by its
  * name. So a stored record's layout changes whenever its components do, and then needs a new format version.
  */
 abstract class Codec {
@@ -43,7 +43,7 @@ abstract class Codec {
 
     private static Codec derive(Class<?> type) {
         if (type.isRecord()) {
-            return new RecordCodec(type);
+            return new OrNull(new RecordCodec(type));
         }
         if (type.isEnum()) {
             Map<String, Object> constants = new HashMap<>();
@@ -52,6 +52,34 @@ abstract class Codec {
             return Scalars.named(constants);
         }
         return type.isSealed() ? new SealedCodec(type) : Scalars.of(type);
+    }
+
+    /** Puts a byte in front of a value that tells it from null. */
+    static final class OrNull extends Codec {
+        private final Codec present;
+
+        OrNull(Codec present) {
+            this.present = present;
+        }
+
+        @Override
+        long size(@Nullable Object value) {
+            return value == null ? 1 : 1 + present.size(value);
+        }
+
+        @Override
+        void write(@Nullable Object value, ByteBuffer out) {
+            out.put((byte) (value == null ? 0 : 1));
+            if (value != null) {
+                present.write(value, out);
+            }
+        }
+
+        @Override
+        @Nullable
+        Object read(ByteBuffer in) {
+            return in.get() == 0 ? null : present.read(in);
+        }
     }
 
     private static final class ListCodec extends Codec {
@@ -108,28 +136,23 @@ abstract class Codec {
         }
 
         @Override
-        long size(@Nullable Object value) {
-            long size = 1;
-            for (int index = 0; value != null && index < codecs.length; index++) {
+        long size(Object value) {
+            long size = 0;
+            for (int index = 0; index < codecs.length; index++) {
                 size += codecs[index].size(component(value, index));
             }
             return size;
         }
 
         @Override
-        void write(@Nullable Object value, ByteBuffer out) {
-            out.put((byte) (value == null ? 0 : 1));
-            for (int index = 0; value != null && index < codecs.length; index++) {
+        void write(Object value, ByteBuffer out) {
+            for (int index = 0; index < codecs.length; index++) {
                 codecs[index].write(component(value, index), out);
             }
         }
 
         @Override
-        @Nullable
         Object read(ByteBuffer in) {
-            if (in.get() == 0) {
-                return null;
-            }
             Object[] components = new Object[codecs.length];
             Arrays.setAll(components, index -> codecs[index].read(in));
             try {

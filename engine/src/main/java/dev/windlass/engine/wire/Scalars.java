@@ -12,12 +12,18 @@ import java.util.function.ToLongFunction;
 
 /** The codecs of the types that have no components. */
 final class Scalars {
+    private static final Codec INT =
+            new Scalar<>(Integer.class, _ -> Integer.BYTES, ByteBuffer::putInt, ByteBuffer::getInt);
+    private static final Codec LONG =
+            new Scalar<>(Long.class, _ -> Long.BYTES, ByteBuffer::putLong, ByteBuffer::getLong);
     private static final Map<Class<?>, Codec> CODECS = Map.of(
             boolean.class,
                     new Scalar<>(
                             Boolean.class, _ -> 1, (out, flag) -> out.put((byte) (flag ? 1 : 0)), in -> in.get() != 0),
-            int.class, new Scalar<>(Integer.class, _ -> Integer.BYTES, ByteBuffer::putInt, ByteBuffer::getInt),
-            long.class, new Scalar<>(Long.class, _ -> Long.BYTES, ByteBuffer::putLong, ByteBuffer::getLong),
+            int.class, INT,
+            long.class, LONG,
+            Long.class, new Codec.OrNull(LONG),
+            Integer.class, new Codec.OrNull(INT),
             byte[].class,
                     new Scalar<>(
                             byte[].class, bytes -> Integer.BYTES + bytes.length, Scalars::putBytes, Scalars::getBytes),

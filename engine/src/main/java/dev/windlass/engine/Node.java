@@ -1,0 +1,131 @@
+package dev.windlass.engine;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.coordinator.Election;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.ingest.ReadInput;
+import dev.windlass.engine.ingest.Submit;
+import dev.windlass.engine.platform.Platform;
+import dev.windlass.engine.protocol.CoordinatorCalls;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Progress;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.read.Reads;
+import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.worker.Worker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One node of a cluster. It runs until its process ends: there is no way to stop it but the one that must work. */
+public final class Node implements Engine {
+    private static final long STATUS_PATIENCE_MILLIS = 1_500;
+
+    private final NodeContext context;
+    private final Fibers fibers;
+    private final Worker worker;
+    private final Reads reads;
+
+    private Node(NodeContext context) {
+        this.context = context;
+        this.fibers = context.fibers();
+        this.worker = new Worker(context);
+        this.reads = new Reads(context);
+    }
+
+    /** Starts a node, and returns at once. It answers "unavailable" until it has found its cluster. */
+    public static Node start(int id, EngineSettings settings, Tuning tuning, JobPlan job, Platform platform) {
+        NodeContext context = NodeContext.create(id, settings, tuning, job, platform);
+        Node node = new Node(context);
+        Election.join(context);
+        context.rpc().listen();
+        return node;
+    }
+
+    @Override
+    public Verdict submit(Submission submission) {
+        Rows records = submission.records();
+        if (records.width() != context.catalog().job().inputWidth() || records.encodedBytes() > Submission.MAX_BYTES) {
+            throw new IllegalArgumentException("The job cannot take " + records.encodedBytes() + " bytes in rows of "
+                    + records.width() + " fields");
+        }
+        Submit request = Submit.of(submission, context.settings().partitions());
+        return fibers.enter(() ->
+                worker.admission().watch(() -> context.router().callOwner(request.partition(), request)));
+    }
+
+    @Override
+    public void notePushBack() {
+        fibers.spawn(worker.admission()::notePushBack);
+    }
+
+    @Override
+    public void advanceWatermark(long time) {
+        fibers.enter(() ->
+                context.router().callCoordinator(new CoordinatorCalls.AdvanceWatermark(time), Router.PATIENCE_MILLIS));
+    }
+
+    @Override
+    public void useWallClock() {
+        fibers.enter(
+                () -> context.router().callCoordinator(new CoordinatorCalls.UseWallClock(), Router.PATIENCE_MILLIS));
+    }
+
+    @Override
+    public OptionalLong latestWindow() {
+        long latest = fibers.enter(reads::latestWindow);
+        return latest == CarriedState.NO_WINDOW ? OptionalLong.empty() : OptionalLong.of(latest);
+    }
+
+    @Override
+    public WindowSummary summary(long window, Duration wait) {
+        return fibers.enter(() -> reads.summary(window, wait.toMillis()));
+    }
+
+    @Override
+    public Optional<WindowSummary> nextWithInput(long afterWindow) {
+        return fibers.enter(() -> reads.nextWithInput(afterWindow));
+    }
+
+    @Override
+    public PublishedWindow open(long window) {
+        return fibers.enter(() -> reads.open(window));
+    }
+
+    @Override
+    public void readInput(long window, Consumer<Rows> consumer) {
+        IntStream.range(0, context.settings().partitions()).forEach(partition -> {
+            for (long next = 0; next != ReadInput.END; ) {
+                long position = next;
+                ReadInput.Page page = fibers.enter(() -> reads.input(window, partition, position));
+                page.batches().forEach(consumer);
+                next = page.next();
+            }
+        });
+    }
+
+    @Override
+    public ClusterStatus status() {
+        return fibers.enter(() -> {
+            try {
+                return context.router().callCoordinator(new CoordinatorCalls.ReadStatus(), STATUS_PATIENCE_MILLIS);
+            } catch (EngineException e) {
+                return statusWithoutCoordinator(String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    private ClusterStatus statusWithoutCoordinator(String cause) {
+        List<ClusterStatus.NodeStatus> nodes = IntStream.range(
+                        0, context.settings().nodes())
+                .mapToObj(node -> new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.UNKNOWN, 0, ""))
+                .toList();
+        Progress progress = context.view().progress();
+        return new ClusterStatus(false, false, null, null, progress.clock(), null, progress.epoch(), 0, cause, nodes);
+    }
+}

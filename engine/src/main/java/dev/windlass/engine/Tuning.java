@@ -1,0 +1,31 @@
+package dev.windlass.engine;
+
+/**
+ * Sizes that need no operator. Tests shrink them, to reach with little data what otherwise takes much.
+ *
+ * @param bufferBytes how much of one superstep's messages a node keeps in memory, if its heap allows
+ * @param cutEverySupersteps saves a loop this often, besides whenever it has run for some seconds
+ * @param segmentBytes the size at which a journal moves on to a new ledger
+ * @param gridFromNodes from this many nodes on, messages travel by row and column instead of directly
+ */
+public record Tuning(long bufferBytes, int cutEverySupersteps, long segmentBytes, int gridFromNodes) {
+    public static Tuning defaults() {
+        return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40);
+    }
+
+    public Tuning withBufferBytes(long bytes) {
+        return new Tuning(bytes, cutEverySupersteps, segmentBytes, gridFromNodes);
+    }
+
+    public Tuning withCutEverySupersteps(int supersteps) {
+        return new Tuning(bufferBytes, supersteps, segmentBytes, gridFromNodes);
+    }
+
+    public Tuning withSegmentBytes(long bytes) {
+        return new Tuning(bufferBytes, cutEverySupersteps, bytes, gridFromNodes);
+    }
+
+    public Tuning withGridFromNodes(int nodes) {
+        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, nodes);
+    }
+}

@@ -1,0 +1,304 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.log.Cell;
+import dev.windlass.engine.protocol.Batch;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.Router;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One term of one coordinator. A single fiber compares the reports with the control record, stores what follows from
+ * them, and announces it.
+ */
+final class Coordinator {
+    /** A write makes this the only coordinator for this long from its start. {@link Election} waits longer. */
+    static final long LEASE_MILLIS = 1_500;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final long RENEW_MILLIS = 400;
+    private static final long TICK_MILLIS = 100;
+
+    /** A coordinator that cannot write for this long falls silent, so that nodes cut off with it stop answering. */
+    private static final long SILENT_AFTER_MILLIS = 3_000;
+
+    /** A coordinator that hears no majority of the voters for this long makes way for one that may. */
+    private static final int RESIGN_AFTER_ROUNDS = 24;
+
+    private static final long FIRST_RETRY_MILLIS = 500;
+    private static final long MAX_RETRY_MILLIS = 10_000;
+
+    /** Partitions move just after a commit, or when the next window is at least this far off. */
+    private static final long LULL_MILLIS = 10_000;
+
+    private final NodeContext node;
+    private final Fibers fibers;
+    private final Cell<Control> cell;
+    private final Roster roster;
+    private final Herald herald;
+    private final Membership membership;
+    private final WallCloser wallCloser;
+    private final HistoryPages pages;
+    private final Signal news;
+    private final Signal decided;
+    private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
+    private Committer committer;
+    private boolean hasNews;
+    private boolean hasPlanned;
+    private long wroteAt;
+    private long committedAt;
+    private long lastMajorityRound;
+    private String failure = "";
+    private long retryMillis = FIRST_RETRY_MILLIS;
+    private long retryAt = Long.MAX_VALUE;
+
+    /** {@code claimedAt} is when the write began that made this node the coordinator. */
+    Coordinator(NodeContext node, Cell<Control> cell, int predecessor, long claimedAt) {
+        this.node = node;
+        this.fibers = node.fibers();
+        this.cell = cell;
+        this.wroteAt = claimedAt;
+        this.roster = new Roster(fibers, node.settings().nodes(), predecessor);
+        this.committer = new Committer(node.catalog(), roster);
+        this.herald = new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()));
+        this.membership = new Membership(fibers, roster);
+        this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
+        this.pages = new HistoryPages(fibers, node.platform().metadata());
+        this.news = new Signal(fibers);
+        this.decided = new Signal(fibers);
+    }
+
+    /** Returns when this node has resigned, or throws {@link EngineException} when it has been deposed. */
+    void run() {
+        Scope rounds = fibers.newScope();
+        rounds.spawn(this::keepRounds);
+        try {
+            while (roster.round() - lastMajorityRound < RESIGN_AFTER_ROUNDS) {
+                hasNews = false;
+                decide();
+                news.await(() -> hasNews, Math.clamp(millisUntilDue(), 1, TICK_MILLIS));
+            }
+        } finally {
+            rounds.cancel();
+            wroteAt = -LEASE_MILLIS;
+        }
+    }
+
+    void hear(int sender, Report report) {
+        if (report.term() == cell.value().term()) {
+            roster.hear(sender, report);
+            wake();
+            decided.raise();
+        }
+    }
+
+    /** Returns the control record, at a moment when no other coordinator can have changed it. */
+    Control readControl() {
+        await(() -> fibers.now() - wroteAt < LEASE_MILLIS, "The coordinator cannot reach a majority of the voters");
+        return cell.value();
+    }
+
+    Optional<Commit> findCommit(Control control, long fromWindow, Predicate<Commit> wanted) {
+        return pages.find(control.history(), fromWindow, wanted);
+    }
+
+    /** Has a change stored with the next write, and waits until {@code done} holds. The change may decline. */
+    void propose(UnaryOperator<Control> change, BiPredicate<Control, Roster> done, String otherwise) {
+        if (!done.test(readControl(), roster)) {
+            proposals.add(change);
+            wake();
+            await(() -> done.test(cell.value(), roster), otherwise);
+        }
+    }
+
+    long clusterTime() {
+        return herald.clusterTime();
+    }
+
+    ClusterStatus status() {
+        readControl();
+        ClusterStatus status = diagnose().status(clusterTime(), true);
+        if (!status.fullyReplicated()) {
+            return status;
+        }
+        // Somebody may take a disk away on this word, so it must not rest on reports from before the question.
+        boolean answered = probe();
+        readControl();
+        return diagnose().status(clusterTime(), answered);
+    }
+
+    /** Waits until every member has heard all that is decided by now. */
+    void awaitAllInformed() {
+        if (!probe()) {
+            throw EngineException.unavailable("Not every node has heard of the change yet");
+        }
+    }
+
+    private boolean probe() {
+        long sequence = herald.announce();
+        return decided.await(
+                () -> roster.all(cell.value().plan(), report -> report.echo() >= sequence), 2 * herald.roundMillis());
+    }
+
+    private Diagnosis diagnose() {
+        return new Diagnosis(cell.value(), roster, node.settings(), committer.batch(), failure);
+    }
+
+    private void decide() {
+        Control stored = cell.value();
+        Batch running = committer.batch();
+        Control next = stored;
+        while (!proposals.isEmpty()) {
+            next = proposals.remove().apply(next);
+        }
+        next = closeByWallClock(next);
+        Optional<Plan> plan = replan(next);
+        if (plan.isPresent()) {
+            committer = new Committer(node.catalog(), roster);
+            next = next.withPlan(plan.get());
+        } else if (hasPlanned) {
+            next = committer.advance(next, clusterTime());
+        }
+        if (running == null && committer.batch() != null) {
+            herald.announce();
+        }
+        if (!next.equals(stored)) {
+            write(next);
+            herald.announce();
+            noteWritten(stored, next);
+        } else if (fibers.now() - wroteAt >= RENEW_MILLIS) {
+            write(withTidyHistory(stored));
+        }
+    }
+
+    private Control closeByWallClock(Control control) {
+        Watermark watermark = control.watermark();
+        if (watermark.clock() == ClockMode.MANUAL || roster.clusterTime().isEmpty()) {
+            return control;
+        }
+        long time = clusterTime();
+        long below =
+                control.plan().epoch() == 0 ? wallCloser.firstNotDue(time) : wallCloser.closableBelow(control, time);
+        return below > watermark.firstOpen()
+                ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, time))
+                : control;
+    }
+
+    /** A new coordinator always makes a new plan, because it does not know which batch its predecessor began. */
+    private Optional<Plan> replan(Control control) {
+        Plan plan = control.plan();
+        if (retryAt == Long.MAX_VALUE && hasPlanned) {
+            plan.members().stream()
+                    .flatMap(member -> roster.current(member, plan).stream())
+                    .map(report -> report.loop().failure())
+                    .filter(text -> !text.isEmpty())
+                    .findFirst()
+                    .ifPresent(this::noteFailure);
+        }
+        boolean retry = fibers.now() >= retryAt;
+        return membership
+                .choose(plan, isLull(control))
+                .filter(members -> retry || !hasPlanned || !members.equals(plan.members()))
+                // A job that failed may have been mended since, and must not resume from the old code's cut.
+                .map(members -> Assignment.next(
+                        plan, members, control.published(), retryAt == Long.MAX_VALUE ? control.cut() : null));
+    }
+
+    private boolean isLull(Control control) {
+        boolean idle = committer.batch() == null
+                && control.published() + 1 == control.watermark().firstOpen();
+        return idle && (fibers.now() - committedAt < RENEW_MILLIS || millisUntilDue() > LULL_MILLIS);
+    }
+
+    private void noteFailure(String cause) {
+        failure = cause;
+        retryAt = fibers.now() + retryMillis;
+        retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+    }
+
+    private void noteWritten(Control before, Control after) {
+        if (after.plan().epoch() > before.plan().epoch()) {
+            hasPlanned = true;
+            retryAt = Long.MAX_VALUE;
+            membership.noteReplanned(before.plan(), after.plan());
+            LOG.info(
+                    "Epoch {}: {} of {} nodes work on from window {}; down: {}",
+                    after.plan().epoch(),
+                    after.plan().members().size(),
+                    node.settings().nodes(),
+                    after.published() + 1,
+                    roster.nodes().filter(roster::isDown).boxed().toList());
+        }
+        if (after.published() > before.published()) {
+            committedAt = fibers.now();
+            failure = "";
+            retryMillis = FIRST_RETRY_MILLIS;
+        }
+        if (after.history().recent().size() > Batch.MAX_WINDOWS) {
+            write(withTidyHistory(after));
+        }
+        hasNews = true;
+    }
+
+    private Control withTidyHistory(Control stored) {
+        long oldestKept = stored.published() - node.settings().keptWindows() + 1;
+        return stored.withHistory(fibers.retry(() -> pages.tidy(stored.history(), oldestKept), _ -> {}));
+    }
+
+    private void write(Control next) {
+        long start = fibers.now();
+        cell.update(_ -> next.withAliveAt(clusterTime()));
+        wroteAt = start;
+        decided.raise();
+    }
+
+    /** Returns how long it is until the first open window is due, or a short while if it is overdue. */
+    private long millisUntilDue() {
+        Watermark watermark = cell.value().watermark();
+        if (watermark.clock() == ClockMode.MANUAL) {
+            return Fibers.FOREVER;
+        }
+        long millis = node.settings().startOf(watermark.firstOpen() + 1)
+                + node.settings().grace().toMillis()
+                - clusterTime();
+        return millis >= 0 ? millis : TICK_MILLIS / 4;
+    }
+
+    private void keepRounds() {
+        while (true) {
+            if (fibers.now() - wroteAt < SILENT_AFTER_MILLIS) {
+                roster.startRound();
+                herald.announce();
+                lastMajorityRound = roster.hearsMajorityOfVoters() ? roster.round() : lastMajorityRound;
+            }
+            fibers.sleep(herald.roundMillis());
+        }
+    }
+
+    private void wake() {
+        hasNews = true;
+        news.raise();
+    }
+
+    private void await(BooleanSupplier condition, String otherwise) {
+        if (!decided.await(condition, Router.RESEND_MILLIS / 2)) {
+            throw EngineException.unavailable(otherwise);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.protocol.Batch;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.state.CarriedState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the coordinator's knowledge into a {@link ClusterStatus}.
+ *
+ * @param failure why the last attempt at the next window failed, or nothing
+ */
+record Diagnosis(
+        Control control,
+        Roster roster,
+        EngineSettings settings,
+        @Nullable Batch batch,
+        String failure) {
+    /** {@code allAnswered} says that every member has answered since the status was asked for. */
+    ClusterStatus status(long clusterTime, boolean allAnswered) {
+        Plan plan = control.plan();
+        int[] partitions = new int[settings.nodes()];
+        Arrays.stream(plan.owners()).forEach(owner -> partitions[owner]++);
+        List<ClusterStatus.NodeStatus> nodes = roster.nodes()
+                .mapToObj(node -> describe(node, partitions[node]))
+                .toList();
+        return new ClusterStatus(
+                roster.all(plan, report -> report.input().accepting()),
+                allAnswered && nodes.stream().allMatch(node -> node.state() == ClusterStatus.NodeState.UP),
+                control.published() == CarriedState.NO_WINDOW ? null : control.published(),
+                control.watermark().firstOpen(),
+                control.watermark().clock(),
+                control.coordinator(),
+                plan.epoch(),
+                roster.nodes()
+                        .mapToLong(node -> roster.live(node)
+                                .map(report -> report.input().backlogBytes())
+                                .orElse(0L))
+                        .sum(),
+                blocker(clusterTime),
+                nodes);
+    }
+
+    private ClusterStatus.NodeStatus describe(int node, int partitions) {
+        Report report = roster.live(node).orElse(null);
+        if (report == null) {
+            return new ClusterStatus.NodeStatus(
+                    node, ClusterStatus.NodeState.DOWN, partitions, "does not answer the coordinator");
+        }
+        if (!control.plan().members().contains(new Plan.Member(node, report.incarnation()))) {
+            String why = report.unreachable().length > 0
+                    ? "cannot reach nodes " + Arrays.toString(report.unreachable())
+                    : "waits to be given partitions";
+            return new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.EXCLUDED, 0, why);
+        }
+        String problem = problemOf(report).orElseGet(() -> switch (report.copies()) {
+            case COMPLETE -> "";
+            case REPAIRING -> "is checking or restoring copies";
+            case DISK_FULL -> "has a full disk";
+        });
+        return problem.isEmpty()
+                ? new ClusterStatus.NodeStatus(
+                        node,
+                        ClusterStatus.NodeState.UP,
+                        partitions,
+                        report.loop().activity())
+                : new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.RECOVERING, partitions, problem);
+    }
+
+    private Optional<String> problemOf(Report report) {
+        if (report.epoch() != control.plan().epoch()) {
+            return Optional.of("has not taken up the latest plan");
+        }
+        if (!report.trouble().isEmpty()) {
+            return Optional.of("reports that " + report.trouble());
+        }
+        return report.loop().ready()
+                ? Optional.empty()
+                : Optional.of("is " + report.loop().activity());
+    }
+
+    private String blocker(long clusterTime) {
+        long next = control.published() + 1;
+        if (!failure.isEmpty()) {
+            return "The job has failed, and will be tried again. " + failure;
+        }
+        if (control.plan().epoch() == 0 || !roster.hearsMajorityOfVoters()) {
+            return "Waiting for nodes "
+                    + roster.nodes()
+                            .filter(node -> roster.live(node).isEmpty())
+                            .boxed()
+                            .limit(20)
+                            .toList() + " to start";
+        }
+        return firstMember(this::problemOf)
+                .or(() -> batch == null
+                        ? Optional.empty()
+                        : firstMember(report -> busyWith(report, false))
+                                .or(() -> firstMember(report -> busyWith(report, true))))
+                .or(() -> firstMember(report -> Optional.of("is still logging input for window " + next)
+                        .filter(_ -> next < control.watermark().firstOpen()
+                                && report.input().sealedBelow() <= next)))
+                .orElseGet(() -> openWindow(next, clusterTime));
+    }
+
+    private static Optional<String> busyWith(Report report, boolean evenIfWaiting) {
+        return Optional.of(report.loop().activity())
+                .filter(activity -> !activity.isEmpty() && (evenIfWaiting || !activity.contains("waiting")))
+                .map(activity -> "is " + activity);
+    }
+
+    private String openWindow(long window, long clusterTime) {
+        if (window < control.watermark().firstOpen()) {
+            return "Window " + window + " is about to be committed";
+        }
+        if (control.watermark().clock() == ClockMode.MANUAL) {
+            return "Window " + window + " is open until the watermark reaches " + settings.startOf(window + 1);
+        }
+        long dueAt = settings.startOf(window + 1) + settings.grace().toMillis();
+        return clusterTime < dueAt
+                ? "Window " + window + " is open until " + dueAt
+                : "Window " + window + " is held open for input that an outage or push-back has delayed";
+    }
+
+    /** Names the first member that is silent, or of which there is something to say. */
+    private Optional<String> firstMember(Function<Report, Optional<String>> remark) {
+        return control.plan().members().stream()
+                .flatMap(member -> roster
+                        .live(member.node())
+                        .map(remark)
+                        .orElse(Optional.of("does not answer"))
+                        .map(said -> "Node " + member.node() + " " + said)
+                        .stream())
+                .findFirst();
+    }
+}

@@ -1,0 +1,119 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.log.Cell;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.Shape;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one voter the coordinator, and another when that one stops.
+ *
+ * <p>The coordinator rewrites the control record a few times a second, and a voter that sees it unchanged for longer
+ * than a lease claims it. Judging by the record, and not by messages, means that two voters who cannot reach each other
+ * do not depose each other in turn.
+ */
+public final class Election {
+    private static final Logger LOG = LoggerFactory.getLogger(Election.class);
+    private static final long WATCH_MILLIS = 200;
+    private static final long TAKEOVER_MILLIS = Coordinator.LEASE_MILLIS + 300;
+
+    /** After an outage of the metadata store, the coordinator gets this many looks' time to write again. */
+    private static final int MIN_LOOKS = 5;
+
+    private final NodeContext node;
+    private final Fibers fibers;
+    private final Shape shape;
+    private @Nullable Coordinator coordinator;
+
+    private Election(NodeContext node) {
+        this.node = node;
+        this.fibers = node.fibers();
+        this.shape = Shape.of(node.settings(), node.catalog().job());
+    }
+
+    /** Has this node stand for coordinator, if it is a voter. */
+    public static void join(NodeContext node) {
+        Election election = new Election(node);
+        FrontDesk.open(node, election::current);
+        node.rpc()
+                .serveNotices(
+                        Report.class,
+                        (sender, report) -> Optional.ofNullable(election.coordinator)
+                                .ifPresent(current -> current.hear(sender, report)));
+        if (node.id() < EngineSettings.voters(node.settings().nodes())) {
+            node.fibers().spawn(election::run);
+        }
+    }
+
+    private Coordinator current() {
+        if (coordinator == null) {
+            throw EngineException.unavailable("The cluster is changing its coordinator");
+        }
+        return coordinator;
+    }
+
+    private void run() {
+        while (true) {
+            Cell<Control> cell = awaitVacancy();
+            try {
+                int predecessor = cell.value().coordinator();
+                long claimedAt = fibers.now();
+                cell.update(control -> control.claimedBy(node.id()));
+                LOG.info(
+                        "Node {} is the coordinator for term {}",
+                        node.id(),
+                        cell.value().term());
+                coordinator = new Coordinator(node, cell, predecessor, claimedAt);
+                coordinator.run();
+                LOG.warn("Node {} resigns as coordinator: it does not hear a majority of the voters", node.id());
+            } catch (EngineException e) {
+                LOG.debug("Node {} is not the coordinator: {}", node.id(), e.getMessage());
+            }
+            coordinator = null;
+            fibers.sleep(TAKEOVER_MILLIS);
+        }
+    }
+
+    /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
+    private Cell<Control> awaitVacancy() {
+        int version = Integer.MIN_VALUE;
+        long unchangedSince = 0;
+        int looks = 0;
+        while (true) {
+            long askedAt = fibers.now();
+            try {
+                Cell<Control> cell = Cell.read(
+                        fibers,
+                        node.platform().metadata(),
+                        Control.KEY,
+                        Control.FORMAT,
+                        Control.initial(shape, node.settings().clock()));
+                shape.requireSameAs(cell.value().plan().shape());
+                if (cell.version() != version) {
+                    version = cell.version();
+                    unchangedSince = fibers.now();
+                }
+                looks = fibers.now() - askedAt > Coordinator.LEASE_MILLIS / 2 ? 0 : looks + 1;
+                long unchangedMillis = fibers.now() - unchangedSince - node.id() * WATCH_MILLIS;
+                boolean vacant = version == Metadata.ABSENT
+                        ? unchangedMillis >= 0
+                        : unchangedMillis >= TAKEOVER_MILLIS
+                                && (looks >= MIN_LOOKS || unchangedMillis >= 4 * TAKEOVER_MILLIS);
+                if (vacant) {
+                    return cell;
+                }
+            } catch (EngineException e) {
+                looks = 0;
+            }
+            fibers.sleep(WATCH_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.CoordinatorCalls;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.wire.Request;
+import dev.windlass.engine.wire.Rpc;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Answers the {@link CoordinatorCalls}, whenever this node is the coordinator. */
+final class FrontDesk {
+    private final EngineSettings settings;
+    private final Supplier<Coordinator> coordinator;
+
+    private FrontDesk(EngineSettings settings, Supplier<Coordinator> coordinator) {
+        this.settings = settings;
+        this.coordinator = coordinator;
+    }
+
+    /** {@code coordinator} throws {@link EngineException} while this node is not the coordinator. */
+    static void open(NodeContext node, Supplier<Coordinator> coordinator) {
+        FrontDesk desk = new FrontDesk(node.settings(), coordinator);
+        Rpc rpc = node.rpc();
+        rpc.serve(
+                CoordinatorCalls.ReadProgress.class,
+                _ -> coordinator.get().readControl().progress());
+        rpc.serve(CoordinatorCalls.ReadStatus.class, _ -> coordinator.get().status());
+        rpc.serve(CoordinatorCalls.ReadCommit.class, request -> desk.commitOf(request.window()));
+        rpc.serve(CoordinatorCalls.ReadNextWithInput.class, request -> desk.nextWithInput(request.afterWindow()));
+        rpc.serve(CoordinatorCalls.AdvanceWatermark.class, request -> desk.advanceWatermark(request.time()));
+        rpc.serve(CoordinatorCalls.UseWallClock.class, _ -> desk.useWallClock());
+        rpc.serve(CoordinatorCalls.RecordCut.class, request -> desk.recordCut(request.cut()));
+    }
+
+    private Commit commitOf(long window) {
+        Coordinator current = coordinator.get();
+        Control control = current.readControl();
+        if (window < 0 || window > control.published()) {
+            throw EngineException.notPublished(window);
+        }
+        if (window < oldestKept(control)) {
+            throw EngineException.noLongerKept(window);
+        }
+        return current.findCommit(control, window, _ -> true)
+                .filter(commit -> commit.first() <= window)
+                .orElseThrow(() -> EngineException.noLongerKept(window));
+    }
+
+    private CoordinatorCalls.MaybeCommit nextWithInput(long afterWindow) {
+        Coordinator current = coordinator.get();
+        Control control = current.readControl();
+        long from = Math.max(Math.min(afterWindow, control.published()) + 1, oldestKept(control));
+        return new CoordinatorCalls.MaybeCommit(current.findCommit(control, from, commit -> commit.records() > 0)
+                .orElse(null));
+    }
+
+    private Request.Done advanceWatermark(long time) {
+        Coordinator current = coordinator.get();
+        if (current.readControl().watermark().clock() != ClockMode.MANUAL) {
+            throw new EngineException(
+                    EngineException.Reason.WRONG_CLOCK,
+                    "The cluster is on the wall clock, which moves the watermark itself");
+        }
+        long below = Math.min(settings.windowOf(time), EngineSettings.LAST_WINDOW + 1);
+        long calledAt = current.clusterTime();
+        current.propose(
+                control -> control.watermark().clock() == ClockMode.MANUAL
+                                && below > control.watermark().firstOpen()
+                        ? control.withWatermark(control.watermark()
+                                .closedBelow(below, calledAt, Math.max(calledAt, current.clusterTime())))
+                        : control,
+                (control, roster) ->
+                        roster.all(control.plan(), report -> report.input().sealedBelow() >= below),
+                "Not every node has closed the windows yet");
+        return new Request.Done();
+    }
+
+    private Request.Done useWallClock() {
+        Coordinator current = coordinator.get();
+        current.propose(
+                control -> control.withWatermark(new Watermark(
+                        ClockMode.WALL,
+                        control.watermark().firstOpen(),
+                        control.watermark().closings())),
+                (control, _) -> control.watermark().clock() == ClockMode.WALL,
+                "The change of clock is not stored yet");
+        current.awaitAllInformed();
+        return new Request.Done();
+    }
+
+    private Request.Done recordCut(Attachment.Cut cut) {
+        Predicate<Control> isNewer = control -> control.plan().epoch() == cut.epoch()
+                && cut.window() > control.published()
+                && (control.cut() == null || control.cut().barriers() < cut.barriers());
+        coordinator
+                .get()
+                .propose(
+                        control -> isNewer.test(control) ? control.withCut(cut) : control,
+                        (control, _) -> cut.equals(control.cut()),
+                        "The cut is not recorded yet");
+        return new Request.Done();
+    }
+
+    private long oldestKept(Control control) {
+        return Math.max(0, control.published() - settings.keptWindows() + 1);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.wire.StoredFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Moves old commits out of the control record into pages that never change, and finds them there. */
+final class HistoryPages {
+    private static final int PAGE_COMMITS = 64;
+    private static final int CACHED_PAGES = 512;
+    private static final StoredFormat<Page> FORMAT = new StoredFormat<>("window history", Page.class, 1);
+
+    private final Fibers fibers;
+    private final Metadata metadata;
+    private final LinkedHashMap<Long, List<Commit>> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+    private record Page(List<Commit> commits) {}
+
+    HistoryPages(Fibers fibers, Metadata metadata) {
+        this.fibers = fibers;
+        this.metadata = metadata;
+    }
+
+    /**
+     * Writes the pages that are full and deletes those that have expired, and returns the history that results. A page
+     * holds only what is committed already, so whoever writes it, even a deposed coordinator, writes the same.
+     */
+    History tidy(History stored, long oldestKeptWindow) {
+        long nextPage = stored.nextPage();
+        List<Commit> recent = stored.recent();
+        while (recent.size() > PAGE_COMMITS) {
+            List<Commit> page = List.copyOf(recent.subList(0, PAGE_COMMITS));
+            fibers.await(metadata.compareAndSet(key(nextPage), Metadata.ABSENT, FORMAT.encode(new Page(page))));
+            remember(nextPage++, page);
+            recent = recent.subList(PAGE_COMMITS, recent.size());
+        }
+        long firstPage = stored.firstPage();
+        while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < oldestKeptWindow) {
+            fibers.await(metadata.delete(key(firstPage)));
+            cache.remove(firstPage++);
+        }
+        return new History(firstPage, nextPage, List.copyOf(recent));
+    }
+
+    /** Returns the first commit that passes a test, among those of the given window and later ones. */
+    Optional<Commit> find(History history, long fromWindow, Predicate<Commit> wanted) {
+        Predicate<Commit> match = wanted.and(commit -> commit.last() >= fromWindow);
+        long low = history.firstPage();
+        long high = history.nextPage();
+        if (!history.recent().isEmpty() && history.recent().getFirst().first() <= fromWindow) {
+            low = high;
+        }
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (lastWindowIn(middle) < fromWindow) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        for (long number = low; number < history.nextPage(); number++) {
+            Optional<Commit> found = page(number).stream().filter(match).findFirst();
+            if (found.isPresent()) {
+                return found;
+            }
+        }
+        return history.recent().stream().filter(match).findFirst();
+    }
+
+    private long lastWindowIn(long number) {
+        List<Commit> page = page(number);
+        return page.isEmpty() ? Long.MIN_VALUE : page.getLast().last();
+    }
+
+    /** Returns no commits for a page that has expired and been deleted. */
+    private List<Commit> page(long number) {
+        List<Commit> page = cache.get(number);
+        if (page == null) {
+            page = fibers.await(metadata.read(key(number)))
+                    .map(found -> FORMAT.decode(found.value()).commits())
+                    .orElse(List.of());
+            remember(number, page);
+        }
+        return page;
+    }
+
+    private void remember(long number, List<Commit> page) {
+        cache.put(number, page);
+        if (cache.size() > CACHED_PAGES) {
+            cache.pollFirstEntry();
+        }
+    }
+
+    private static String key(long page) {
+        return "history-" + page;
+    }
+}

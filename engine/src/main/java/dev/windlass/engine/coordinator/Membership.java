@@ -1,0 +1,142 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.protocol.Plan;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Decides which nodes should work. Every member must reach every other, since all take part in every superstep. */
+final class Membership {
+    /** After a start of the whole cluster, how long to wait for further nodes before loading those that are there. */
+    private static final int START_ROUNDS = 20;
+
+    /** How long one node alone may be unable to use storage before the others take over. */
+    private static final int STUCK_AFTER_ROUNDS = 24;
+
+    /** A partition's trouble follows it to its next owner, so that must not cost a node every time. */
+    private static final long STUCK_INTERVAL_MILLIS = 60_000;
+
+    private static final long FIRST_BAN_MILLIS = 1_000;
+    private static final int MAX_BAN_DOUBLINGS = 5;
+    private static final long FORGIVEN_AFTER_MILLIS = 60_000;
+
+    /** Moving partitions to a returned node holds up windows, so it waits for a lull, but no longer than this. */
+    private static final long MAX_JOIN_WAIT_MILLIS = 30_000;
+
+    private final Fibers fibers;
+    private final Roster roster;
+    private final Map<Integer, Ban> bans = new TreeMap<>();
+    private long nextStuckAt;
+    private long joinersWaitingSince = Long.MAX_VALUE;
+
+    /** Keeps a node out for longer each time that it fails soon after the last. */
+    private record Ban(int strikes, long until) {}
+
+    Membership(Fibers fibers, Roster roster) {
+        this.fibers = fibers;
+        this.roster = roster;
+    }
+
+    /**
+     * Returns the members that a plan should have now, or nothing if it is too early to tell.
+     *
+     * @param lull whether this is a good moment to move partitions
+     */
+    Optional<List<Plan.Member>> choose(Plan plan, boolean lull) {
+        boolean undecided = plan.members().stream()
+                .anyMatch(member -> roster.live(member.node()).isEmpty() && !roster.isDown(member.node()));
+        if (undecided || !roster.hearsMajorityOfVoters()) {
+            return Optional.empty();
+        }
+        Set<Plan.Member> current = new HashSet<>(plan.members());
+        Map<Integer, Plan.Member> able = new TreeMap<>();
+        roster.nodes()
+                .forEach(node -> roster.live(node)
+                        .ifPresent(report -> able.put(node, new Plan.Member(node, report.incarnation()))));
+        if (able.values().stream().noneMatch(current::contains)) {
+            boolean complete = able.size() == roster.nodes().count() || roster.roundsWithoutNewcomer() > START_ROUNDS;
+            removeConflicts(able, current);
+            return complete ? Optional.of(List.copyOf(able.values())) : Optional.empty();
+        }
+
+        able.values().removeIf(member -> !current.contains(member) && isBanned(member.node()));
+        removeConflicts(able, current);
+        stuckMember(plan).ifPresent(able::remove);
+        List<Plan.Member> survivors =
+                able.values().stream().filter(current::contains).toList();
+        long now = fibers.now();
+        joinersWaitingSince = survivors.size() == able.size() ? Long.MAX_VALUE : Math.min(joinersWaitingSince, now);
+        boolean failing = survivors.size() < current.size();
+        boolean admit = 2 * survivors.size() < able.size()
+                || (!failing && (lull || now - joinersWaitingSince > MAX_JOIN_WAIT_MILLIS));
+        return Optional.of(admit ? List.copyOf(able.values()) : survivors);
+    }
+
+    /** Notes that one plan has replaced another. */
+    void noteReplanned(Plan old, Plan next) {
+        long now = fibers.now();
+        Set<Integer> staying = next.members().stream().map(Plan.Member::node).collect(Collectors.toSet());
+        for (Plan.Member member : old.members()) {
+            if (!staying.contains(member.node())) {
+                Ban last = bans.get(member.node());
+                int strikes = last == null || now - last.until() > FORGIVEN_AFTER_MILLIS ? 0 : last.strikes() + 1;
+                bans.put(
+                        member.node(),
+                        new Ban(strikes, now + (FIRST_BAN_MILLIS << Math.min(strikes, MAX_BAN_DOUBLINGS))));
+            }
+        }
+    }
+
+    private boolean isBanned(int node) {
+        Ban ban = bans.get(node);
+        return ban != null && fibers.now() < ban.until();
+    }
+
+    /** Removes nodes until none complains of another: first those in most complaints, and newcomers before members. */
+    private void removeConflicts(Map<Integer, Plan.Member> able, Set<Plan.Member> current) {
+        while (true) {
+            Map<Plan.Member, Integer> complaints = new LinkedHashMap<>();
+            able.forEach((node, member) -> {
+                for (int accused : roster.live(node).orElseThrow().unreachable()) {
+                    Plan.Member other = able.get(accused);
+                    if (other != null) {
+                        complaints.merge(member, 1, Integer::sum);
+                        complaints.merge(other, 1, Integer::sum);
+                    }
+                }
+            });
+            if (complaints.isEmpty()) {
+                return;
+            }
+            Comparator<Map.Entry<Plan.Member, Integer>> blame =
+                    Comparator.<Map.Entry<Plan.Member, Integer>, Boolean>comparing(
+                                    entry -> !current.contains(entry.getKey()))
+                            .thenComparing(Map.Entry::getValue)
+                            .thenComparingInt(entry -> entry.getKey().node());
+            able.remove(Collections.max(complaints.entrySet(), blame).getKey().node());
+        }
+    }
+
+    private Optional<Integer> stuckMember(Plan plan) {
+        List<Integer> troubled = plan.members().stream()
+                .map(Plan.Member::node)
+                .filter(node -> roster.troubledRounds(node) > 0)
+                .toList();
+        if (plan.members().size() == 1
+                || troubled.size() != 1
+                || roster.troubledRounds(troubled.getFirst()) < STUCK_AFTER_ROUNDS
+                || fibers.now() < nextStuckAt) {
+            return Optional.empty();
+        }
+        nextStuckAt = fibers.now() + STUCK_INTERVAL_MILLIS;
+        return Optional.of(troubled.getFirst());
+    }
+}

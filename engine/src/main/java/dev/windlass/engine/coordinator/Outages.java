@@ -1,0 +1,37 @@
+package dev.windlass.engine.coordinator;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** The recent stretches of monotonic time in which ingest was down or pushing back. */
+final class Outages {
+    private static final int MAX_REMEMBERED = 256;
+
+    private final Deque<Outage> oldestFirst = new ArrayDeque<>();
+
+    private record Outage(long from, long to) {}
+
+    /** Adds a stretch that ends now, and returns the length of the outage that it is part of. */
+    long add(long from, long now) {
+        long start = from;
+        while (!oldestFirst.isEmpty() && oldestFirst.getLast().to() >= start) {
+            start = Math.min(start, oldestFirst.removeLast().from());
+        }
+        oldestFirst.add(new Outage(start, now));
+        if (oldestFirst.size() > MAX_REMEMBERED) {
+            oldestFirst.remove();
+        }
+        return now - start;
+    }
+
+    /** Returns the latest moment since which ingest has been up for {@code upMillis} in all. */
+    long upSince(long now, long upMillis) {
+        long moment = now - upMillis;
+        for (Outage outage : oldestFirst.reversed()) {
+            if (outage.to() > moment || outage.to() == now) {
+                moment -= outage.to() - outage.from();
+            }
+        }
+        return moment;
+    }
+}

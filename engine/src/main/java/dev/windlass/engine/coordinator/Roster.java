@@ -1,0 +1,154 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each node last reported, and whether it still answers.
+ *
+ * <p>Silence is counted in rounds of directives and not in time, so a pause of the coordinator condemns nobody.
+ */
+final class Roster {
+    /** With rounds of 250 ms, a node is given up after 2 s. */
+    static final int DOWN_AFTER_ROUNDS = 8;
+
+    /** The previous coordinator has been silent for a whole lease already. */
+    private static final int ROUNDS_LEFT_TO_PREDECESSOR = 2;
+
+    private final Fibers fibers;
+    private final Entry[] entries;
+    private long round;
+    private long lastFirstReportRound;
+
+    Roster(Fibers fibers, int nodes, int predecessor) {
+        this.fibers = fibers;
+        this.entries = new Entry[nodes];
+        Arrays.setAll(
+                entries,
+                node -> new Entry(
+                        fibers.now(), node == predecessor ? DOWN_AFTER_ROUNDS - ROUNDS_LEFT_TO_PREDECESSOR : 0));
+    }
+
+    /** Takes in a report of the current term, unless a later one has overtaken it. */
+    void hear(int node, Report report) {
+        Entry entry = entries[node];
+        Report last = entry.report;
+        // Only a newer echo shows that directives get through, and not just reports.
+        if (last == null || report.echo() > last.echo()) {
+            entry.silentRounds = 0;
+            entry.heardAt = fibers.now();
+        } else if (report.incarnation() != last.incarnation() || report.sequence() <= last.sequence()) {
+            return;
+        }
+        if (last == null) {
+            lastFirstReportRound = round;
+        }
+        entry.report = report;
+        entry.clockOffset = report.wallMillis() - fibers.now();
+    }
+
+    void startRound() {
+        round++;
+        for (Entry entry : entries) {
+            entry.silentRounds++;
+            entry.troubledRounds =
+                    entry.report == null || entry.report.trouble().isEmpty() ? 0 : entry.troubledRounds + 1;
+        }
+    }
+
+    long round() {
+        return round;
+    }
+
+    /** Returns for how many rounds no node has shown up that this coordinator had not heard before. */
+    long roundsWithoutNewcomer() {
+        return round - lastFirstReportRound;
+    }
+
+    IntStream nodes() {
+        return IntStream.range(0, entries.length);
+    }
+
+    boolean isDown(int node) {
+        return entries[node].silentRounds > DOWN_AFTER_ROUNDS;
+    }
+
+    /** Returns the last report of a node that is not down. */
+    Optional<Report> live(int node) {
+        return isDown(node) ? Optional.empty() : Optional.ofNullable(entries[node].report);
+    }
+
+    /** Returns a member's last report, if it is about the given plan. */
+    Optional<Report> current(Plan.Member member, Plan plan) {
+        return live(member.node())
+                .filter(report -> report.incarnation() == member.incarnation() && report.epoch() == plan.epoch());
+    }
+
+    /** Returns all members' reports about a plan, if all have sent one. */
+    Optional<List<Report>> allCurrent(Plan plan) {
+        List<Report> reports = plan.members().stream()
+                .flatMap(member -> current(member, plan).stream())
+                .toList();
+        return reports.isEmpty() || reports.size() < plan.members().size() ? Optional.empty() : Optional.of(reports);
+    }
+
+    /** Tells whether all members have reported on a plan, and passed a test. */
+    boolean all(Plan plan, Predicate<Report> test) {
+        return !plan.members().isEmpty()
+                && plan.members().stream()
+                        .allMatch(member -> current(member, plan).filter(test).isPresent());
+    }
+
+    long heardAt(int node) {
+        return entries[node].heardAt;
+    }
+
+    int troubledRounds(int node) {
+        return entries[node].troubledRounds;
+    }
+
+    boolean hearsMajorityOfVoters() {
+        int voters = EngineSettings.voters(entries.length);
+        return 2
+                        * IntStream.range(0, voters)
+                                .filter(node -> live(node).isPresent())
+                                .count()
+                > voters;
+    }
+
+    /** Returns the median of the live voters' clocks, once a majority of them is heard. */
+    OptionalLong clusterTime() {
+        long[] offsets = IntStream.range(0, EngineSettings.voters(entries.length))
+                .filter(node -> live(node).isPresent())
+                .mapToLong(node -> entries[node].clockOffset)
+                .sorted()
+                .toArray();
+        return hearsMajorityOfVoters()
+                ? OptionalLong.of(fibers.now() + offsets[(offsets.length - 1) / 2])
+                : OptionalLong.empty();
+    }
+
+    private static final class Entry {
+        @Nullable
+        Report report;
+
+        long heardAt;
+        long clockOffset;
+        int silentRounds;
+        int troubledRounds;
+
+        Entry(long heardAt, int silentRounds) {
+            this.heardAt = heardAt;
+            this.silentRounds = silentRounds;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.protocol.Plan;
+
+/**
+ * Closes windows on the wall clock, without letting an outage of ours make a client's input late.
+ *
+ * <p>A window closes once ingest has been up for the whole grace since its end. After an outage it also stays open until
+ * clients have had time to retry, and for as long as its input still streams in. Just before closing, every member is
+ * asked once more, since a death in the last moments has not been noticed yet.
+ */
+final class WallCloser {
+    /** A member or a coordinator that is silent for longer counts as an outage. */
+    private static final long SILENCE_MILLIS = 1_000;
+
+    /** The gateways ride out a shorter outage without turning any client away. */
+    private static final long NOTICED_OUTAGE_MILLIS = 500;
+
+    /** Covers the second for which clients are told to wait, and the retry itself. */
+    private static final long RETRY_MILLIS = 2_000;
+
+    /** How long ingest may be up while a due window is kept open. */
+    private static final long MAX_HOLD_MILLIS = 60_000;
+
+    private static final long NO_PROBE = -1;
+
+    private final Fibers fibers;
+    private final EngineSettings settings;
+    private final Roster roster;
+    private final Herald herald;
+    private final Outages outages = new Outages();
+    private long lastLookAt;
+    private long retriedBy;
+    private long heldMillis;
+    private boolean catchingUp;
+    private boolean started;
+    private long probe = NO_PROBE;
+    private long probedBelow;
+
+    WallCloser(Fibers fibers, EngineSettings settings, Roster roster, Herald herald) {
+        this.fibers = fibers;
+        this.settings = settings;
+        this.roster = roster;
+        this.herald = herald;
+        this.lastLookAt = fibers.now();
+    }
+
+    /** Returns the first window that is not due to close at a time. */
+    long firstNotDue(long clusterTime) {
+        return settings.windowOf(clusterTime - settings.grace().toMillis());
+    }
+
+    /** Returns the window before which all may close now. Called at least a few times a second. */
+    long closableBelow(Control control, long clusterTime) {
+        long now = fibers.now();
+        long firstOpen = control.watermark().firstOpen();
+        if (!started) {
+            // What the previous coordinator knew of outages is lost, so no open window is taken to have had its grace.
+            started = true;
+            noteOutage(now - Math.max(0, clusterTime - Math.min(control.aliveAt(), settings.startOf(firstOpen + 1))));
+        }
+        long due = firstNotDue(clusterTime);
+        long elapsed = now - lastLookAt;
+        if (!observe(control.plan())) {
+            probe = NO_PROBE;
+            return firstOpen;
+        }
+        heldMillis = due > firstOpen ? heldMillis + elapsed : 0;
+        long closable = heldMillis >= MAX_HOLD_MILLIS ? due : fairlyClosableBelow(control.plan(), clusterTime);
+        if (closable <= firstOpen) {
+            probe = NO_PROBE;
+        } else if (probe == NO_PROBE) {
+            probe = herald.announce();
+            probedBelow = closable;
+        } else if (roster.all(control.plan(), report -> report.echo() >= probe)) {
+            probe = NO_PROBE;
+            heldMillis = 0;
+            catchingUp &= closable < due;
+            return Math.min(closable, probedBelow);
+        }
+        return firstOpen;
+    }
+
+    /** Looks for outages, and tells whether ingest is up. */
+    private boolean observe(Plan plan) {
+        long now = fibers.now();
+        long lastSignOfLife = plan.members().stream()
+                .mapToLong(member -> roster.heardAt(member.node()))
+                .reduce(lastLookAt, Math::min);
+        lastLookAt = now;
+        if (now - lastSignOfLife > SILENCE_MILLIS
+                || !roster.all(plan, report -> report.input().accepting())) {
+            noteOutage(lastSignOfLife);
+            return false;
+        }
+        if (!roster.all(plan, report -> !report.input().pushingBack())) {
+            // A node goes on reporting a refusal for a second, which is time that the client has had to retry.
+            outages.add(now - SILENCE_MILLIS, now);
+            retriedBy = Math.max(retriedBy, now + RETRY_MILLIS - SILENCE_MILLIS);
+            catchingUp = true;
+        }
+        return true;
+    }
+
+    private void noteOutage(long from) {
+        if (outages.add(from, fibers.now()) >= NOTICED_OUTAGE_MILLIS) {
+            retriedBy = fibers.now() + RETRY_MILLIS;
+            catchingUp = true;
+        }
+    }
+
+    private long fairlyClosableBelow(Plan plan, long clusterTime) {
+        long now = fibers.now();
+        if (now < retriedBy) {
+            return Long.MIN_VALUE;
+        }
+        long graceServedBelow = settings.windowOf(
+                clusterTime - (now - outages.upSince(now, settings.grace().toMillis())));
+        return catchingUp
+                ? roster.allCurrent(plan).orElseThrow().stream()
+                        .mapToLong(report -> report.input().oldestFedWindow())
+                        .reduce(graceServedBelow, Math::min)
+                : graceServedBelow;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.protocol.Commit;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which windows are closed.
+ *
+ * @param closings when those that are not published yet were closed
+ */
+record Watermark(ClockMode clock, long firstOpen, List<Closing> closings) {
+    /** Beyond this many, windows share the times of an earlier closing. */
+    private static final int MAX_CLOSINGS = 256;
+
+    /** The closing of the windows before {@code below}. The times are those of {@link Commit}. */
+    record Closing(long below, long watermarkAt, long closedAt) {}
+
+    Watermark closedBelow(long window, long watermarkAt, long closedAt) {
+        List<Closing> all = new ArrayList<>(closings);
+        if (all.size() < MAX_CLOSINGS) {
+            all.add(new Closing(window, watermarkAt, closedAt));
+        } else {
+            Closing last = all.removeLast();
+            all.add(new Closing(window, last.watermarkAt(), last.closedAt()));
+        }
+        return new Watermark(clock, window, all);
+    }
+
+    Closing closingOf(long window) {
+        return closings.stream()
+                .filter(closing -> closing.below() > window)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    Watermark afterPublishing(long window) {
+        return new Watermark(
+                clock,
+                firstOpen,
+                closings.stream()
+                        .filter(closing -> closing.below() > window + 1)
+                        .toList());
+    }
+}

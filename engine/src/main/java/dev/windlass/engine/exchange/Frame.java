@@ -1,0 +1,31 @@
+package dev.windlass.engine.exchange;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.loop.Tally;
+import dev.windlass.engine.platform.Network;
+import dev.windlass.engine.wire.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Part of what one member sends to another in one hop of one superstep.
+ *
+ * @param index counts the frames from this sender in this hop, so that a repeated one is recognised
+ * @param tally marks the last of them
+ */
+public record Frame(
+        long epoch,
+        Barrier barrier,
+        Grid.Hop hop,
+        int sender,
+        int index,
+        List<Load> loads,
+        @Nullable Tally tally) implements Request<Request.Done> {
+    /** Messages for one partition on one channel. */
+    record Load(int partition, int channel, Rows messages) {}
+
+    @Override
+    public Network.Lane lane() {
+        return Network.Lane.BULK;
+    }
+}

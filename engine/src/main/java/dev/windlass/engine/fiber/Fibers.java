@@ -1,0 +1,165 @@
+package dev.windlass.engine.fiber;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.Scheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** What a fiber can wait for. Every wait but {@link #compute} ends at once when the fiber's scope is cancelled. */
+public final class Fibers {
+    /** A time-out that never runs out. */
+    public static final long FOREVER = Long.MAX_VALUE;
+
+    private final Scheduler scheduler;
+    private final Scope root;
+
+    public Fibers(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.root = new Scope(scheduler);
+    }
+
+    /** Returns the monotonic time in milliseconds. */
+    public long now() {
+        return scheduler.monotonicMillis();
+    }
+
+    public Scope newScope() {
+        return new Scope(scheduler);
+    }
+
+    /** Starts a fiber that is never cancelled. Any thread may call this. */
+    public void spawn(Runnable body) {
+        scheduler.spawn(() -> root.run(body));
+    }
+
+    /** Runs a call on a fiber, for a thread that is not one, and blocks until it returns or throws. */
+    public <T> T enter(Supplier<T> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        spawn(() -> {
+            try {
+                result.complete(call.get());
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return rethrowing(result);
+    }
+
+    public void sleep(long millis) {
+        park(new CompletableFuture<>(), millis);
+    }
+
+    /** Waits for a future, and tells whether it completed in time, normally or not. */
+    public boolean awaitDone(CompletableFuture<?> future, long timeoutMillis) {
+        park(future.handle((_, _) -> true), timeoutMillis);
+        return future.isDone();
+    }
+
+    /**
+     * Returns a future's value.
+     *
+     * @throws EngineException if it fails: the cause if that is one, and otherwise one that says "unavailable"
+     */
+    public <T> T await(CompletableFuture<T> future) {
+        awaitDone(future, FOREVER);
+        try {
+            return future.join();
+        } catch (CompletionException | CancellationException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            throw cause instanceof EngineException known
+                    ? known
+                    : EngineException.unavailable(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+        }
+    }
+
+    /** Runs work beside the fibers, and returns or throws what it does. */
+    public <T> T compute(Supplier<T> work) {
+        List<T> result = new ArrayList<>(1);
+        compute(1, () -> result.add(work.get()));
+        return result.getFirst();
+    }
+
+    /** Runs copies of a task beside the fibers. Even a cancelled caller waits for them, so that none outlives it. */
+    public void compute(int copies, Runnable task) {
+        Scope scope = Scope.CURRENT.get();
+        scope.checkNotCancelled();
+        CompletableFuture<?>[] running = new CompletableFuture<?>[copies];
+        Arrays.setAll(running, _ -> scheduler.compute(task));
+        CompletableFuture<Void> all = CompletableFuture.allOf(running);
+        scheduler.park(all);
+        scope.checkNotCancelled();
+        rethrowing(all);
+    }
+
+    /** Runs an action on every item at once. The first exception cancels the rest, and is thrown here. */
+    public <T> void forEach(Collection<T> items, Consumer<T> action) {
+        if (items.size() <= 1) {
+            items.forEach(action);
+            return;
+        }
+        Scope children = newScope();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        AtomicInteger remaining = new AtomicInteger(items.size());
+        for (T item : items) {
+            children.spawn(() -> {
+                try {
+                    action.accept(item);
+                    if (remaining.decrementAndGet() == 0) {
+                        done.complete(null);
+                    }
+                } catch (RuntimeException e) {
+                    done.completeExceptionally(e);
+                }
+            });
+        }
+        try {
+            awaitDone(done, FOREVER);
+        } finally {
+            children.cancel();
+            children.join();
+        }
+        rethrowing(done);
+    }
+
+    /** Repeats an attempt, with pauses that grow, for as long as it throws {@link EngineException}. */
+    public <T> T retry(Supplier<T> attempt, Consumer<EngineException> onFailure) {
+        for (long pauseMillis = 20; ; pauseMillis = Math.min(2 * pauseMillis, 500)) {
+            try {
+                return attempt.get();
+            } catch (EngineException e) {
+                onFailure.accept(e);
+            }
+            sleep(pauseMillis);
+        }
+    }
+
+    void park(CompletableFuture<?> wake, long timeoutMillis) {
+        if (timeoutMillis == FOREVER || wake.isDone()) {
+            Scope.CURRENT.get().park(wake);
+            return;
+        }
+        CompletableFuture<Void> timer = scheduler.timer(timeoutMillis);
+        try {
+            Scope.CURRENT.get().park(CompletableFuture.anyOf(wake, timer));
+        } finally {
+            timer.complete(null);
+        }
+    }
+
+    private static <T> T rethrowing(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package dev.windlass.engine.log;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.platform.Ledgers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writing end of a {@link Journal}: confirms each record exactly once and in order, however often ledgers fail.
+ *
+ * <p>When a ledger fails or is full, the manifest ends it after its last confirmed record, and the unconfirmed ones are
+ * written again in a new one. If another node has opened the journal meanwhile, that change of the manifest fails, and
+ * nothing is confirmed any more.
+ */
+final class Appender {
+    private final Storage storage;
+    private final Fibers fibers;
+    private final Cell<Manifest> manifest;
+    private final Signal work;
+    private final Runnable onChange;
+    private final Deque<Append> unsent = new ArrayDeque<>();
+    private final Deque<Sent> unconfirmed = new ArrayDeque<>();
+    private Ledgers.@Nullable Writer ledger;
+    private long end;
+    private long segmentBytes;
+    private boolean rollWanted;
+    private String trouble = "is opening a ledger";
+
+    /** {@code onChange} is told when {@link #trouble} has changed. */
+    Appender(Storage storage, Cell<Manifest> manifest, long end, Runnable onChange) {
+        this.storage = storage;
+        this.fibers = storage.fibers();
+        this.manifest = manifest;
+        this.work = new Signal(fibers);
+        this.end = end;
+        this.onChange = onChange;
+    }
+
+    CompletableFuture<Span> append(byte[] record) {
+        Append append = new Append(record, new CompletableFuture<>());
+        unsent.add(append);
+        sendWaiting();
+        work.raise();
+        if (manifest.isLost()) {
+            failAll();
+        }
+        return append.done();
+    }
+
+    /** Returns the position after the last confirmed record. */
+    long end() {
+        return end;
+    }
+
+    /** Returns why records cannot be confirmed now, or nothing if they can. */
+    String trouble() {
+        return trouble;
+    }
+
+    Optional<Ledgers.Reader> openLedger(long ledgerId) {
+        return Optional.<Ledgers.Reader>ofNullable(ledger).filter(open -> open.id() == ledgerId);
+    }
+
+    void requestRoll() {
+        rollWanted = true;
+        work.raise();
+    }
+
+    /** Runs until it is cancelled, or another node opens the journal. */
+    void run() {
+        try {
+            while (fibers.retry(this::startSegment, e -> setTrouble("cannot create a ledger: " + e.getMessage()))) {
+                setTrouble("");
+                confirmUntilSegmentEnds();
+                closeLedger();
+            }
+            setTrouble("has been taken over by another node");
+        } finally {
+            closeLedger();
+            failAll();
+        }
+    }
+
+    private boolean startSegment() {
+        if (manifest.isLost()) {
+            return false;
+        }
+        Ledgers.Writer created = fibers.await(storage.ledgers().create());
+        try {
+            manifest.update(current -> current.rolledTo(created.id(), Span.entryOf(end)));
+            ledger = created;
+        } finally {
+            if (ledger == null) {
+                created.close();
+            }
+        }
+        end = Span.position(manifest.value().segments().getLast().number(), 0);
+        segmentBytes = 0;
+        rollWanted = false;
+        sendWaiting();
+        return true;
+    }
+
+    private void confirmUntilSegmentEnds() {
+        while (!rollWanted || !unconfirmed.isEmpty()) {
+            work.await(() -> rollWanted || !unconfirmed.isEmpty());
+            Sent oldest = unconfirmed.peek();
+            if (oldest == null) {
+                return;
+            }
+            try {
+                fibers.await(oldest.synced());
+            } catch (EngineException e) {
+                setTrouble("cannot append: " + e.getMessage());
+                while (!unconfirmed.isEmpty()) {
+                    unsent.addFirst(unconfirmed.removeLast().append());
+                }
+                return;
+            }
+            unconfirmed.remove();
+            Span span = new Span(end, end + Fragments.entryCount(oldest.append().record()));
+            end = span.end();
+            oldest.append().done().complete(span);
+        }
+    }
+
+    private void sendWaiting() {
+        while (ledger != null && !rollWanted && !unsent.isEmpty()) {
+            Append append = unsent.remove();
+            unconfirmed.add(new Sent(append, Fragments.append(ledger, append.record())));
+            segmentBytes += append.record().length;
+            rollWanted = segmentBytes >= storage.segmentBytes();
+        }
+    }
+
+    private void closeLedger() {
+        if (ledger != null) {
+            ledger.close();
+            ledger = null;
+        }
+    }
+
+    private void failAll() {
+        EngineException moved = EngineException.unavailable("The partition has moved to another node");
+        while (!unconfirmed.isEmpty()) {
+            unconfirmed.remove().append().done().completeExceptionally(moved);
+        }
+        while (!unsent.isEmpty()) {
+            unsent.remove().done().completeExceptionally(moved);
+        }
+    }
+
+    private void setTrouble(String newTrouble) {
+        if (!trouble.equals(newTrouble)) {
+            trouble = newTrouble;
+            onChange.run();
+        }
+    }
+
+    private record Append(byte[] record, CompletableFuture<Span> done) {}
+
+    private record Sent(Append append, CompletableFuture<Void> synced) {}
+}

@@ -1,0 +1,95 @@
+package dev.windlass.engine.log;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.platform.Ledgers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Stores records of any size as ledger entries. An entry is a flag and then a piece of a record. The flag is 1 on a
+ * record's last piece, so a record that a crash cut short is never read.
+ */
+final class Fragments {
+    private static final int PIECE_BYTES = Ledgers.MAX_ENTRY_BYTES - 1;
+    private static final byte LAST = 1;
+
+    private static final int READ_BYTES = 4 << 20;
+    private static final int MIN_READ_ENTRIES = 8;
+    private static final int MAX_READ_ENTRIES = 128;
+
+    private Fragments() {}
+
+    static int entryCount(byte[] record) {
+        return Math.max(1, Math.ceilDiv(record.length, PIECE_BYTES));
+    }
+
+    /** Appends a record, and returns the confirmation of its last entry, which implies all earlier ones. */
+    static CompletableFuture<Void> append(Ledgers.Writer ledger, byte[] record) {
+        for (int offset = 0; ; offset += PIECE_BYTES) {
+            int length = Math.min(PIECE_BYTES, record.length - offset);
+            byte[] entry = new byte[1 + length];
+            System.arraycopy(record, offset, entry, 1, length);
+            if (offset + length == record.length) {
+                entry[0] = LAST;
+                return ledger.append(entry);
+            }
+            var _ = ledger.append(entry);
+        }
+    }
+
+    /**
+     * Hands over the records of a span within one ledger, some megabytes at a time, while the handler returns true.
+     * Returns false if the handler did.
+     */
+    static boolean read(Fibers fibers, Ledgers.Reader ledger, Span span, Predicate<List<Logged>> handler) {
+        int segment = Span.segmentOf(span.start());
+        int entry = Span.entryOf(span.start());
+        int end = Span.entryOf(span.end());
+        if (ledger.size() < end) {
+            throw EngineException.unavailable(
+                    "Ledger " + ledger.id() + " has only " + ledger.size() + " of its " + end + " entries");
+        }
+        List<byte[]> pieces = new ArrayList<>();
+        CompletableFuture<List<byte[]>> next = readAhead(ledger, entry, end, MIN_READ_ENTRIES);
+        while (entry < end) {
+            List<byte[]> entries = fibers.await(next);
+            int largest = entries.stream().mapToInt(bytes -> bytes.length).max().orElseThrow();
+            next = readAhead(
+                    ledger,
+                    entry + entries.size(),
+                    end,
+                    Math.clamp(READ_BYTES / largest, MIN_READ_ENTRIES, MAX_READ_ENTRIES));
+            List<Logged> records = new ArrayList<>();
+            for (byte[] piece : entries) {
+                pieces.add(piece);
+                entry++;
+                if (piece[0] == LAST) {
+                    Span place = new Span(Span.position(segment, entry - pieces.size()), Span.position(segment, entry));
+                    records.add(new Logged(place, join(pieces)));
+                    pieces.clear();
+                }
+            }
+            if (!records.isEmpty() && !handler.test(records)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static CompletableFuture<List<byte[]>> readAhead(Ledgers.Reader ledger, int from, int end, int count) {
+        return from < end
+                ? ledger.read(from, Math.min(end, from + count))
+                : CompletableFuture.completedFuture(List.of());
+    }
+
+    private static byte[] join(List<byte[]> pieces) {
+        ByteBuffer record = ByteBuffer.allocate(
+                pieces.stream().mapToInt(piece -> piece.length - 1).sum());
+        pieces.forEach(piece -> record.put(piece, 1, piece.length - 1));
+        return record.array();
+    }
+}

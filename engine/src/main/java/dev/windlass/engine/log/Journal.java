@@ -1,0 +1,197 @@
+package dev.windlass.engine.log;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.platform.Ledgers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * An endless replicated log of records, with one writer at a time.
+ *
+ * <p>Opening it fences every earlier writer twice over: the manifest's new version refuses their changes to it, and the
+ * seal on the last ledger refuses their appends. So the opener reads every record that was or ever will be confirmed to
+ * them.
+ */
+public final class Journal {
+    /** How many bytes of an attachment may be unconfirmed at once. */
+    private static final long ATTACH_WINDOW_BYTES = 4 << 20;
+
+    private final Storage storage;
+    private final Fibers fibers;
+    private final Cell<Manifest> manifest;
+    private final Appender appender;
+
+    /** Attachments being written. The manifest lists them as garbage, in case this node dies before they are whole. */
+    private final Set<Long> drafts = new HashSet<>();
+
+    private Journal(Storage storage, Cell<Manifest> manifest, long end, Runnable onChange) {
+        this.storage = storage;
+        this.fibers = storage.fibers();
+        this.manifest = manifest;
+        this.appender = new Appender(storage, manifest, end, onChange);
+    }
+
+    /**
+     * Takes over a journal, or creates it.
+     *
+     * @param scope in which the journal writes; cancelling it closes the journal
+     * @param onChange told when {@link #trouble} has changed
+     * @throws EngineException if it has been opened in a later epoch, or too few copies can be reached
+     */
+    public static Journal open(Storage storage, String name, long epoch, Scope scope, Runnable onChange) {
+        Cell<Manifest> manifest =
+                Cell.read(storage.fibers(), storage.metadata(), name, Manifest.FORMAT, Manifest.EMPTY);
+        if (manifest.value().epoch() > epoch) {
+            throw EngineException.unavailable("Another node has taken over '" + name + "'");
+        }
+        // Claim first and seal second: otherwise a live earlier writer could keep escaping into new ledgers.
+        manifest.update(current -> current.openedIn(epoch));
+        long end = 0;
+        if (!manifest.value().segments().isEmpty()) {
+            Manifest.Segment last = manifest.value().segments().getLast();
+            Ledgers.Reader sealed = storage.fibers().await(storage.ledgers().seal(last.ledgerId()));
+            end = Span.position(last.number(), sealed.size());
+            sealed.close();
+        }
+        Journal journal = new Journal(storage, manifest, end, onChange);
+        scope.spawn(journal.appender::run);
+        return journal;
+    }
+
+    /**
+     * Appends a record. The futures complete in order, on a fiber, when their records are durable. They fail only if
+     * the journal is closed or taken over, and then the record may be in it or not.
+     */
+    public CompletableFuture<Span> append(byte[] record) {
+        return appender.append(record);
+    }
+
+    /** Returns the position after the last confirmed record. */
+    public long end() {
+        return appender.end();
+    }
+
+    /** Returns why records cannot be confirmed now, or nothing if they can. */
+    public String trouble() {
+        return appender.trouble();
+    }
+
+    /** Hands over the confirmed records in a span that are still kept, in batches, while the handler returns true. */
+    public void read(Span span, Predicate<List<Logged>> handler) {
+        long end = Math.min(span.end(), appender.end());
+        for (Manifest.Segment segment : manifest.value().segments()) {
+            int entries = segment.entries() == Manifest.Segment.OPEN ? Integer.MAX_VALUE : segment.entries();
+            Span part = new Span(
+                    Math.max(span.start(), Span.position(segment.number(), 0)),
+                    Math.min(end, Span.position(segment.number(), entries)));
+            if (part.start() < part.end() && !readLedger(segment.ledgerId(), part, handler)) {
+                return;
+            }
+        }
+    }
+
+    public List<Attachment> attachments() {
+        return manifest.value().attachments().stream()
+                .map(Manifest.Attached::attachment)
+                .toList();
+    }
+
+    /** Hands over an attachment's records, in batches. */
+    public void readAttachment(Attachment attachment, Consumer<List<Logged>> handler) {
+        Manifest.Attached stored = manifest.value().attachments().stream()
+                .filter(attached -> attached.attachment().equals(attachment))
+                .findFirst()
+                .orElseThrow(() -> EngineException.unavailable("The journal does not hold " + attachment));
+        readLedger(stored.ledgerId(), new Span(0, stored.entries()), records -> {
+            handler.accept(records);
+            return true;
+        });
+    }
+
+    /**
+     * Stores an attachment, and in the same step drops the obsolete ones and any of the same name.
+     *
+     * @param records called on compute threads, one at a time
+     * @return the attachment's size in bytes
+     */
+    public long attach(Attachment attachment, List<Supplier<byte[]>> records, Predicate<Attachment> obsolete) {
+        Ledgers.Writer ledger = fibers.await(storage.ledgers().create());
+        drafts.add(ledger.id());
+        try {
+            manifest.update(current -> current.withGarbage(ledger.id()));
+            long bytes = 0;
+            long confirmedBytes = 0;
+            int entries = 0;
+            CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
+            for (Supplier<byte[]> source : records) {
+                byte[] record = fibers.compute(source);
+                if (bytes - confirmedBytes >= ATTACH_WINDOW_BYTES) {
+                    fibers.await(synced);
+                    confirmedBytes = bytes;
+                }
+                synced = Fragments.append(ledger, record);
+                bytes += record.length;
+                entries += Fragments.entryCount(record);
+            }
+            fibers.await(synced);
+            var attached = new Manifest.Attached(attachment, ledger.id(), entries);
+            manifest.update(
+                    current -> current.without(obsolete.or(attachment::equals)).with(attached));
+            return bytes;
+        } finally {
+            ledger.close();
+            drafts.remove(ledger.id());
+        }
+    }
+
+    public void detach(Predicate<Attachment> obsolete) {
+        if (attachments().stream().anyMatch(obsolete)) {
+            manifest.update(current -> current.without(obsolete));
+        }
+    }
+
+    /** Lets go of the records before a position. Those that share a ledger with later ones go at a later call. */
+    public void trim(long position) {
+        if (Span.segmentOf(position) == Span.segmentOf(appender.end()) && Span.entryOf(position) > 0) {
+            appender.requestRoll();
+        }
+        if (manifest.value().trimmedTo(position).segments().size()
+                < manifest.value().segments().size()) {
+            manifest.update(current -> current.trimmedTo(position));
+        }
+    }
+
+    /** Deletes the ledgers that are no longer needed. */
+    public void collectGarbage() {
+        // An attach that was cancelled may have left its last change in doubt, and that may yet claim its ledger.
+        manifest.settle();
+        List<Long> unused = manifest.value().garbage().stream()
+                .filter(id -> !drafts.contains(id))
+                .toList();
+        if (!unused.isEmpty()) {
+            unused.forEach(id -> fibers.await(storage.ledgers().delete(id)));
+            manifest.update(current -> current.withoutGarbage(unused));
+        }
+    }
+
+    private boolean readLedger(long ledgerId, Span span, Predicate<List<Logged>> handler) {
+        Optional<Ledgers.Reader> open = appender.openLedger(ledgerId);
+        if (open.isPresent()) {
+            return Fragments.read(fibers, open.get(), span, handler);
+        }
+        Ledgers.Reader sealed = fibers.await(storage.ledgers().seal(ledgerId));
+        try {
+            return Fragments.read(fibers, sealed, span, handler);
+        } finally {
+            sealed.close();
+        }
+    }
+}

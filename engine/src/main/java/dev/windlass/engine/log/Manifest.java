@@ -1,0 +1,92 @@
+package dev.windlass.engine.log;
+
+import dev.windlass.engine.wire.StoredFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The ledgers that make up a {@link Journal}.
+ *
+ * @param epoch the latest in which the journal was opened; nobody from an earlier one may open it again
+ * @param garbage ledgers that are no part of the journal, and have yet to be deleted
+ */
+record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, List<Long> garbage) {
+    static final StoredFormat<Manifest> FORMAT = new StoredFormat<>("journal manifest", Manifest.class, 1);
+    static final Manifest EMPTY = new Manifest(0, List.of(), List.of(), List.of());
+
+    /**
+     * One stretch of the journal.
+     *
+     * @param entries how many of the ledger's entries count, or {@link #OPEN} if all do
+     */
+    record Segment(int number, long ledgerId, int entries) {
+        static final int OPEN = -1;
+    }
+
+    record Attached(Attachment attachment, long ledgerId, int entries) {}
+
+    Manifest openedIn(long newEpoch) {
+        return new Manifest(newEpoch, segments, attachments, garbage);
+    }
+
+    /** Ends the last segment, if there is one, after that many entries, and starts another. */
+    Manifest rolledTo(long ledgerId, int lastSegmentEntries) {
+        List<Segment> rolled = new ArrayList<>(segments);
+        List<Long> unused = new ArrayList<>(garbage);
+        int number = 0;
+        if (!rolled.isEmpty()) {
+            Segment last = rolled.removeLast();
+            number = last.number() + 1;
+            if (lastSegmentEntries > 0) {
+                rolled.add(new Segment(last.number(), last.ledgerId(), lastSegmentEntries));
+            } else {
+                unused.add(last.ledgerId());
+            }
+        }
+        rolled.add(new Segment(number, ledgerId, Segment.OPEN));
+        return new Manifest(epoch, rolled, attachments, unused);
+    }
+
+    /** Drops the segments that end at or before a position. */
+    Manifest trimmedTo(long position) {
+        Predicate<Segment> ended = segment ->
+                segment.entries() != Segment.OPEN && Span.position(segment.number(), segment.entries()) <= position;
+        List<Long> unused = new ArrayList<>(garbage);
+        segments.stream().filter(ended).forEach(segment -> unused.add(segment.ledgerId()));
+        return new Manifest(epoch, segments.stream().filter(ended.negate()).toList(), attachments, unused);
+    }
+
+    Manifest with(Attached added) {
+        List<Attached> all = new ArrayList<>(attachments);
+        all.add(added);
+        return new Manifest(epoch, segments, all, garbage).withoutGarbage(List.of(added.ledgerId()));
+    }
+
+    Manifest without(Predicate<Attachment> obsolete) {
+        List<Attached> kept = new ArrayList<>();
+        List<Long> unused = new ArrayList<>(garbage);
+        for (Attached attached : attachments) {
+            if (obsolete.test(attached.attachment())) {
+                unused.add(attached.ledgerId());
+            } else {
+                kept.add(attached);
+            }
+        }
+        return new Manifest(epoch, segments, kept, unused);
+    }
+
+    Manifest withGarbage(long ledgerId) {
+        List<Long> unused = new ArrayList<>(garbage);
+        unused.add(ledgerId);
+        return new Manifest(epoch, segments, attachments, unused);
+    }
+
+    Manifest withoutGarbage(List<Long> ledgerIds) {
+        return new Manifest(
+                epoch,
+                segments,
+                attachments,
+                garbage.stream().filter(id -> !ledgerIds.contains(id)).toList());
+    }
+}

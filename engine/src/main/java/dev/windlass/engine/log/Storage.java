@@ -1,0 +1,12 @@
+package dev.windlass.engine.log;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.engine.platform.Metadata;
+
+/**
+ * What journals are kept on.
+ *
+ * @param segmentBytes the size at which a journal moves on to a new ledger
+ */
+public record Storage(Fibers fibers, Metadata metadata, Ledgers ledgers, long segmentBytes) {}

@@ -1,0 +1,85 @@
+package dev.windlass.engine.protocol;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.state.CarriedState;
+
+/** What this node has heard from the coordinator. It only moves forward, but may be behind. */
+public final class ClusterView {
+    /** Longer than a change of coordinator usually takes, so that ingest carries on through one. */
+    public static final long CONTACT_MILLIS = 4_000;
+
+    private static final int NO_COORDINATOR = -1;
+
+    private final Fibers fibers;
+    private final Signal changed;
+    private Plan plan;
+    private Progress progress;
+    private int coordinator = NO_COORDINATOR;
+    private long term;
+    private long sequence;
+    private long heardAt;
+    private long clusterTimeOffset;
+
+    public ClusterView(Fibers fibers, Shape shape, ClockMode clock) {
+        this.fibers = fibers;
+        this.changed = new Signal(fibers);
+        this.plan = Plan.none(shape);
+        this.progress = new Progress(0, clock, 0, CarriedState.NO_WINDOW);
+    }
+
+    /** Takes in a directive, and tells whether it is the newest so far. The caller raises {@link #changed}. */
+    public boolean hear(int sender, Directive directive) {
+        if (directive.term() < term || (directive.term() == term && directive.sequence() <= sequence)) {
+            return false;
+        }
+        coordinator = sender;
+        term = directive.term();
+        sequence = directive.sequence();
+        heardAt = fibers.now();
+        clusterTimeOffset = directive.clusterTime() - heardAt;
+        Plan offered = directive.plan();
+        if (offered != null && offered.epoch() > plan.epoch()) {
+            plan.shape().requireSameAs(offered.shape());
+            plan = offered;
+        }
+        // Progress is taken only together with its plan: whoever acts on one must have dropped what the other drops.
+        if (directive.progress().epoch() == plan.epoch()) {
+            progress = directive.progress();
+        }
+        return true;
+    }
+
+    public Signal changed() {
+        return changed;
+    }
+
+    public Plan plan() {
+        return plan;
+    }
+
+    public Progress progress() {
+        return progress;
+    }
+
+    public long term() {
+        return term;
+    }
+
+    public long sequence() {
+        return sequence;
+    }
+
+    public int coordinator() {
+        return coordinator;
+    }
+
+    public boolean isInContact() {
+        return coordinator != NO_COORDINATOR && fibers.now() - heardAt < CONTACT_MILLIS;
+    }
+
+    public long clusterTime() {
+        return fibers.now() + clusterTimeOffset;
+    }
+}

@@ -1,0 +1,23 @@
+package dev.windlass.engine.protocol;
+
+import java.util.List;
+
+/**
+ * The publication of one window with input, or of a run of empty ones.
+ *
+ * @param watermarkAt when a client's call closed them, or {@link #BY_WALL_CLOCK}
+ */
+public record Commit(
+        long first,
+        long last,
+        long records,
+        int supersteps,
+        List<Total> totals,
+        long watermarkAt,
+        long closedAt,
+        long publishedAt) {
+    public static final long BY_WALL_CLOCK = Long.MIN_VALUE;
+
+    /** The published value of an aggregate. */
+    public record Total(String name, long value) {}
+}

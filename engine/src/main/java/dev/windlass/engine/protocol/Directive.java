@@ -1,0 +1,23 @@
+package dev.windlass.engine.protocol;
+
+import dev.windlass.engine.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the coordinator wants of a node.
+ *
+ * @param term counts the coordinators that there have been
+ * @param sequence counts this coordinator's directives
+ * @param downNodes those that have stopped answering
+ * @param plan left out if the node has it already
+ * @param batch what to run now, if anything
+ */
+public record Directive(
+        long term,
+        long sequence,
+        long clusterTime,
+        Progress progress,
+        int[] downNodes,
+        @Nullable Plan plan,
+        @Nullable Batch batch)
+        implements Message {}

@@ -1,0 +1,35 @@
+package dev.windlass.engine.protocol;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Tuning;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.log.Storage;
+import dev.windlass.engine.loop.Catalog;
+import dev.windlass.engine.platform.Platform;
+import dev.windlass.engine.wire.Rpc;
+
+/** What all parts of one node share. */
+public record NodeContext(
+        int id,
+        EngineSettings settings,
+        Tuning tuning,
+        Catalog catalog,
+        Platform platform,
+        Fibers fibers,
+        Rpc rpc,
+        ClusterView view,
+        Router router) {
+    public static NodeContext create(int id, EngineSettings settings, Tuning tuning, JobPlan job, Platform platform) {
+        Fibers fibers = new Fibers(platform.scheduler());
+        Rpc rpc = new Rpc(
+                id, fibers, platform.network(), platform.scheduler().random().nextLong());
+        ClusterView view = new ClusterView(fibers, Shape.of(settings, job), settings.clock());
+        return new NodeContext(
+                id, settings, tuning, Catalog.of(job), platform, fibers, rpc, view, new Router(fibers, rpc, view));
+    }
+
+    public Storage storage() {
+        return new Storage(fibers, platform.metadata(), platform.ledgers(), tuning.segmentBytes());
+    }
+}

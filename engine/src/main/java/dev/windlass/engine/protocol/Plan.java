@@ -1,0 +1,37 @@
+package dev.windlass.engine.protocol;
+
+import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.state.CarriedState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who works on what. Every failure, return or retry makes a new plan, and a window is attempted once in each.
+ *
+ * @param epoch the plan's number
+ * @param members the processes that work, in the order of their nodes
+ * @param owners each partition's node
+ * @param ownedSince for each partition, the epoch since which its process has owned it without a break
+ * @param base the last window published before this plan; changes of later ones are dropped
+ * @param resume the cut from which a window that was under way goes on, if any
+ */
+public record Plan(
+        long epoch,
+        Shape shape,
+        List<Member> members,
+        int[] owners,
+        long[] ownedSince,
+        long base,
+        Attachment.@Nullable Cut resume) {
+    /** One process. A node that restarts has a new incarnation, and remembers nothing of the old one's work. */
+    public record Member(int node, long incarnation) {}
+
+    /** Returns the plan of a cluster that has not started. */
+    public static Plan none(Shape shape) {
+        return new Plan(0, shape, List.of(), new int[0], new long[0], CarriedState.NO_WINDOW, null);
+    }
+
+    public int[] memberNodes() {
+        return members.stream().mapToInt(Member::node).toArray();
+    }
+}

@@ -1,0 +1,75 @@
+package dev.windlass.engine.protocol;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.wire.Request;
+import dev.windlass.engine.wire.Rpc;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Gets a request to the coordinator or to a partition's owner, whoever that is or becomes in the next few seconds. */
+public final class Router {
+    /** Long enough to ride out a node's death, and short enough that a client soon tries another node. */
+    public static final long PATIENCE_MILLIS = 6_000;
+
+    /** How long one try waits before it is taken to be lost. */
+    public static final long RESEND_MILLIS = 3_000;
+
+    private static final long PAUSE_MILLIS = 50;
+
+    private final Fibers fibers;
+    private final Rpc rpc;
+    private final ClusterView view;
+
+    public Router(Fibers fibers, Rpc rpc, ClusterView view) {
+        this.fibers = fibers;
+        this.rpc = rpc;
+        this.view = view;
+    }
+
+    public <R extends Record, Q extends Record & Request<R>> R callCoordinator(Q request, long patienceMillis) {
+        return persist(patienceMillis, () -> {
+            long term = view.term();
+            return rpc.call(
+                    view.coordinator(), request, Math.min(patienceMillis, RESEND_MILLIS), () -> view.term() == term);
+        });
+    }
+
+    public <R extends Record, Q extends Record & Request<R>> R callOwner(int partition, Q request) {
+        return withPlan(plan -> {
+            long since = plan.ownedSince()[partition];
+            return rpc.call(
+                    plan.owners()[partition],
+                    request,
+                    RESEND_MILLIS,
+                    () -> view.plan().ownedSince()[partition] == since);
+        });
+    }
+
+    /** Repeats an attempt, each time with the latest plan, while it is "unavailable" and there is patience left. */
+    public <T> T withPlan(Function<Plan, T> attempt) {
+        return persist(PATIENCE_MILLIS, () -> {
+            if (view.plan().epoch() == 0) {
+                throw EngineException.unavailable("The cluster is starting");
+            }
+            return attempt.apply(view.plan());
+        });
+    }
+
+    private <T> T persist(long patienceMillis, Supplier<T> attempt) {
+        long deadline = fibers.now() + patienceMillis;
+        while (true) {
+            if (!view.isInContact()) {
+                throw EngineException.unavailable("This node is not in contact with a coordinator");
+            }
+            try {
+                return attempt.get();
+            } catch (EngineException e) {
+                if (e.reason() != EngineException.Reason.UNAVAILABLE || fibers.now() + PAUSE_MILLIS >= deadline) {
+                    throw e;
+                }
+            }
+            fibers.sleep(PAUSE_MILLIS);
+        }
+    }
+}

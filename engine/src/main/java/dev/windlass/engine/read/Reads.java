@@ -1,0 +1,137 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.ingest.ReadInput;
+import dev.windlass.engine.protocol.ClusterView;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.CoordinatorCalls;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.wire.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Reads published windows, through whichever nodes hold them. Its methods are for fibers. */
+public final class Reads {
+    private final NodeContext node;
+    private final ClusterView view;
+
+    public Reads(NodeContext node) {
+        this.node = node;
+        this.view = node.view();
+    }
+
+    /** Asks the coordinator, because this node's own knowledge may be behind what another has already shown. */
+    public long latestWindow() {
+        return askCoordinator(new CoordinatorCalls.ReadProgress()).published();
+    }
+
+    public WindowSummary summary(long window, long waitMillis) {
+        view.changed().await(() -> view.progress().published() >= window, waitMillis);
+        return summarize(window, commit(window));
+    }
+
+    public Optional<WindowSummary> nextWithInput(long afterWindow) {
+        return Optional.ofNullable(askCoordinator(new CoordinatorCalls.ReadNextWithInput(afterWindow))
+                        .commit())
+                .map(commit -> summarize(commit.last(), commit));
+    }
+
+    /** Returns a window whose methods are for threads that are not fibers. */
+    public PublishedWindow open(long window) {
+        requireReadable(window, node.settings().keptWindows());
+        return new RoutedWindow(window, node.settings().partitions()) {
+            @Override
+            public long total(Aggregate total) {
+                return node.fibers().enter(() -> commit(window)).totals().stream()
+                        .filter(published -> published.name().equals(total.name()))
+                        .mapToLong(Commit.Total::value)
+                        .findFirst()
+                        .orElse(total.identity());
+            }
+
+            @Override
+            protected List<Rows> answer(Query query, List<PartitionRows> requests) {
+                int number = node.catalog().numberOf(query);
+                return node.fibers().enter(() -> scatter(window, number, requests));
+            }
+        };
+    }
+
+    public ReadInput.Page input(long window, int partition, long position) {
+        requireReadable(window, node.settings().keptInputWindows());
+        return node.router().callOwner(partition, new ReadInput(view.plan().epoch(), partition, window, position));
+    }
+
+    /** Returns once this node knows that a window is published, and so has a plan at least as new as its commit. */
+    private void requireReadable(long window, long keptWindows) {
+        if (window < 0 || (window > view.progress().published() && window > latestWindow())) {
+            throw EngineException.notPublished(window);
+        }
+        if (!view.changed().await(() -> view.progress().published() >= window, Router.RESEND_MILLIS)) {
+            throw EngineException.unavailable("This node has not heard of window " + window + " yet");
+        }
+        if (window <= view.progress().published() - keptWindows) {
+            throw EngineException.noLongerKept(window);
+        }
+    }
+
+    private List<Rows> scatter(long window, int query, List<PartitionRows> requests) {
+        Map<Integer, Rows> answers = new TreeMap<>();
+        return node.router().withPlan(plan -> {
+            Map<Integer, List<PartitionRows>> byOwner = requests.stream()
+                    .filter(request -> !answers.containsKey(request.partition()))
+                    .collect(Collectors.groupingBy(
+                            request -> plan.owners()[request.partition()], TreeMap::new, Collectors.toList()));
+            node.fibers().forEach(byOwner.entrySet(), share -> {
+                Ask ask = new Ask(plan.epoch(), window, query, share.getValue());
+                Ask.Answers answered = node.rpc()
+                        .call(
+                                share.getKey(),
+                                ask,
+                                Router.RESEND_MILLIS,
+                                () -> view.plan().epoch() == plan.epoch());
+                for (int index = 0; index < answered.rows().size(); index++) {
+                    answers.put(
+                            ask.requests().get(index).partition(),
+                            answered.rows().get(index));
+                }
+            });
+            return List.copyOf(answers.values());
+        });
+    }
+
+    private Commit commit(long window) {
+        return askCoordinator(new CoordinatorCalls.ReadCommit(window));
+    }
+
+    private WindowSummary summarize(long window, Commit commit) {
+        EngineSettings settings = node.settings();
+        long end = settings.startOf(window + 1);
+        long dueAt = commit.watermarkAt() == Commit.BY_WALL_CLOCK
+                ? end + settings.grace().toMillis()
+                : commit.watermarkAt();
+        return new WindowSummary(
+                window,
+                settings.startOf(window),
+                end,
+                commit.records(),
+                commit.supersteps(),
+                dueAt,
+                commit.closedAt(),
+                commit.publishedAt());
+    }
+
+    private <R extends Record, Q extends Record & Request<R>> R askCoordinator(Q request) {
+        return node.router().callCoordinator(request, Router.PATIENCE_MILLIS);
+    }
+}

@@ -1,0 +1,12 @@
+package dev.windlass.engine.wire;
+
+/**
+ * A message that is answered, in the same lane. Handling one twice must do no harm, because callers repeat it.
+ *
+ * @param <R> the record type of the answer
+ */
+@SuppressWarnings("UnusedTypeParameter") // It types Rpc's methods, and names the answer's codec.
+public interface Request<R extends Record> extends Message {
+    /** The answer to a request that has nothing to report. */
+    record Done() {}
+}

@@ -1,0 +1,109 @@
+package dev.windlass.engine.worker;
+
+import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.loop.CutPart;
+import dev.windlass.engine.loop.Tally;
+import dev.windlass.engine.loop.WindowLoop;
+import dev.windlass.engine.protocol.CoordinatorCalls;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Router;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves a window's loop between supersteps once it has run for long, and resumes it from there.
+ *
+ * <p>Any member may ask for a cut, on a barrier, and then all write theirs before the next superstep. Passing the next
+ * barrier proves that all have, and the first member then has the coordinator record it. A member that writes a cut so
+ * knows that the last but one is recorded, and keeps only these three.
+ */
+final class Cutter {
+    /** A loop that ends sooner is cheaper to run again than to save. */
+    private static final long MIN_INTERVAL_MILLIS = 5_000;
+
+    /** Keeps the time spent on cuts under a tenth. */
+    private static final int INTERVAL_PER_CUT_MILLI = 10;
+
+    private static final int KEPT_CUTS = 3;
+
+    private final NodeContext node;
+    private final Plan plan;
+    private final long window;
+    private final WindowLoop loop;
+    private final Map<WindowLoop.Share, StateLog> logs;
+    private final Deque<Attachment.Cut> lineage = new ArrayDeque<>();
+    private Attachment.@Nullable Cut unrecorded;
+    private long dueAt;
+    private int lastCutBarriers;
+
+    Cutter(NodeContext node, Plan plan, long window, WindowLoop loop, Map<WindowLoop.Share, StateLog> logs) {
+        this.node = node;
+        this.plan = plan;
+        this.window = window;
+        this.loop = loop;
+        this.logs = logs;
+        this.dueAt = node.fibers().now() + MIN_INTERVAL_MILLIS;
+    }
+
+    /** Restores the loop from the plan's cut, if that is of this window. */
+    void resume() {
+        Attachment.Cut cut = plan.resume();
+        if (cut != null && cut.window() == window) {
+            node.fibers()
+                    .forEach(
+                            logs.entrySet(),
+                            entry -> entry.getValue().readCut(cut, part -> loop.restore(entry.getKey(), part)));
+            lineage.add(cut);
+            lastCutBarriers = cut.barriers();
+            dueAt = node.fibers().now() + MIN_INTERVAL_MILLIS;
+        }
+    }
+
+    /** Tells whether this member asks for a cut at the coming barrier. */
+    boolean isDue() {
+        return node.fibers().now() >= dueAt
+                || loop.position().barriers() + 1 - lastCutBarriers
+                        >= node.tuning().cutEverySupersteps();
+    }
+
+    /** Does what is to be done once the loop has moved past a barrier. */
+    void afterBarrier(Tally total) {
+        if (unrecorded != null && plan.members().getFirst().node() == node.id()) {
+            var request = new CoordinatorCalls.RecordCut(unrecorded);
+            node.fibers().retry(() -> node.router().callCoordinator(request, Router.PATIENCE_MILLIS), _ -> {});
+        }
+        unrecorded = null;
+        if (total.cutWanted() && loop.canCut()) {
+            cut();
+        }
+    }
+
+    private void cut() {
+        long start = node.fibers().now();
+        Attachment.Cut cut =
+                new Attachment.Cut(plan.epoch(), window, loop.position().barriers());
+        lineage.add(cut);
+        if (lineage.size() > KEPT_CUTS) {
+            lineage.remove();
+        }
+        node.fibers().forEach(logs.entrySet(), entry -> {
+            List<Supplier<CutPart>> parts = node.fibers().compute(() -> loop.save(entry.getKey()));
+            node.fibers()
+                    .retry(
+                            () -> {
+                                entry.getValue().saveCut(cut, parts, lineage);
+                                return cut;
+                            },
+                            _ -> {});
+        });
+        unrecorded = cut;
+        lastCutBarriers = cut.barriers();
+        long end = node.fibers().now();
+        dueAt = end + Math.max(MIN_INTERVAL_MILLIS, INTERVAL_PER_CUT_MILLI * (end - start));
+    }
+}

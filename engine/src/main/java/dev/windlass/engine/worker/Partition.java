@@ -1,0 +1,183 @@
+package dev.windlass.engine.worker;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.ingest.Admission;
+import dev.windlass.engine.ingest.InputLog;
+import dev.windlass.engine.log.Journal;
+import dev.windlass.engine.loop.WindowLoop;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.state.CarriedState;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A partition while this process owns it. Its input and its state are restored side by side, so that it accepts input
+ * again before its state is back.
+ */
+final class Partition {
+    private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
+    private static final long TIDY_MILLIS = 1_000;
+
+    private final NodeContext node;
+    private final Shared shared;
+    private final int number;
+    private final long ownedSince;
+    private final Scope scope;
+    private final Preparer preparer;
+    private final Side<InputLog> input = new Side<>("input");
+    private final Side<StateLog> state = new Side<>("state");
+
+    /**
+     * What the partitions of one node share.
+     *
+     * @param tidying lets one partition at a time write a checkpoint
+     * @param onChange told when what the node has to report may have changed
+     */
+    record Shared(Admission admission, Permits preparing, Permits tidying, Runnable onChange) {}
+
+    Partition(NodeContext node, Shared shared, Plan plan, int number) {
+        this.node = node;
+        this.shared = shared;
+        this.number = number;
+        this.ownedSince = plan.ownedSince()[number];
+        this.scope = node.fibers().newScope();
+        this.preparer = new Preparer(node, number);
+        scope.spawn(this::runInput);
+        scope.spawn(() -> runState(plan.base()));
+    }
+
+    long ownedSince() {
+        return ownedSince;
+    }
+
+    Optional<InputLog> input() {
+        return Optional.ofNullable(input.log);
+    }
+
+    Optional<StateLog> state() {
+        return Optional.ofNullable(state.log);
+    }
+
+    boolean isAccepting() {
+        return input.log != null && input.trouble().isEmpty();
+    }
+
+    /** Returns why the partition cannot use its journals, or nothing. */
+    String trouble() {
+        return input.trouble().isEmpty() ? state.trouble() : input.trouble();
+    }
+
+    /** Returns this partition's share of an attempt at a closed window. Both sides must be restored. */
+    WindowLoop.Share share(long window) {
+        return new WindowLoop.Share(
+                preparer.take(window),
+                state().orElseThrow().state(),
+                input().orElseThrow().backlog().batches(window));
+    }
+
+    void dropPublished() {
+        input().ifPresent(InputLog::dropPublished);
+        preparer.dropThrough(node.view().progress().published());
+    }
+
+    void close() {
+        scope.cancel();
+    }
+
+    private void runInput() {
+        InputLog log = input.restore(journal -> {
+            InputLog restored = new InputLog(node, journal, shared.admission(), this::noteInput);
+            restored.restore();
+            restored.dropPublished();
+            return restored;
+        });
+        scope.spawn(() -> preparer.run(log.backlog(), shared.preparing()));
+        keepTidy(log::tidy);
+    }
+
+    private void runState(long base) {
+        List<CarriedState> created = new ArrayList<>();
+        try {
+            StateLog log = state.restore(journal -> {
+                created.forEach(CarriedState::close);
+                created.clear();
+                created.add(new CarriedState(
+                        node.catalog().job(),
+                        number,
+                        node.settings().partitions(),
+                        node.platform().scratch()));
+                return StateLog.restore(node, journal, created.getFirst(), base);
+            });
+            keepTidy(log::tidy);
+        } finally {
+            // A step or a query may still hold the state, and a fiber must not wait for its monitor.
+            var _ = node.platform().scheduler().compute(() -> created.forEach(CarriedState::close));
+        }
+    }
+
+    private void noteInput(long window) {
+        preparer.noteInput(window);
+        if (window < node.view().progress().firstOpen()) {
+            shared.onChange().run();
+        }
+    }
+
+    private void keepTidy(Runnable tidy) {
+        while (true) {
+            node.fibers().sleep(TIDY_MILLIS);
+            try {
+                shared.tidying().hold(tidy);
+            } catch (EngineException e) {
+                LOG.debug("Partition {} will tidy up later: {}", number, e.getMessage());
+            }
+        }
+    }
+
+    /** One of the partition's two journals, and the log on top of it once that is restored. */
+    private final class Side<L> {
+        private final String name;
+        private @Nullable Journal journal;
+        private @Nullable L log;
+        private String restoreFailure = "";
+
+        Side(String name) {
+            this.name = name;
+        }
+
+        L restore(Function<Journal, L> restore) {
+            L restored = node.fibers().retry(() -> tryRestore(restore), failure -> {
+                restoreFailure = "cannot be restored: " + failure.getMessage();
+                shared.onChange().run();
+            });
+            log = restored;
+            restoreFailure = "";
+            shared.onChange().run();
+            return restored;
+        }
+
+        String trouble() {
+            String trouble = log != null && journal != null ? journal.trouble() : restoreFailure;
+            return trouble.isEmpty() ? "" : "the " + name + " of partition " + number + " " + trouble;
+        }
+
+        private L tryRestore(Function<Journal, L> restore) {
+            if (journal == null) {
+                journal = Journal.open(node.storage(), name + "-" + number, ownedSince, scope, shared.onChange());
+            }
+            try {
+                return restore.apply(journal);
+            } catch (UncheckedIOException e) {
+                throw EngineException.unavailable("No scratch space: " + e.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package dev.windlass.engine.worker;
+
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Verdict;
+import dev.windlass.engine.exchange.Frame;
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.ingest.Admission;
+import dev.windlass.engine.ingest.InputLog;
+import dev.windlass.engine.ingest.ReadInput;
+import dev.windlass.engine.ingest.Submit;
+import dev.windlass.engine.protocol.ClusterView;
+import dev.windlass.engine.protocol.Directive;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.read.Ask;
+import dev.windlass.engine.read.PartitionRows;
+import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.wire.Request;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the coordinator's directives, reports back, and answers for the partitions that this node owns. */
+public final class Worker {
+    private final NodeContext node;
+    private final ClusterView view;
+    private final long incarnation;
+    private final Map<Integer, Partition> partitions = new TreeMap<>();
+    private final Admission admission;
+    private final Partition.Shared shared;
+    private final Permits soleAttempt;
+    private final Signal changed;
+    private @Nullable Attempt attempt;
+    private long adoptedEpoch;
+    private long reportSequence;
+    private boolean reportDue;
+
+    public Worker(NodeContext node) {
+        this.node = node;
+        this.view = node.view();
+        this.incarnation = node.platform().scheduler().random().nextLong();
+        this.admission = new Admission(node, this::inputLogs);
+        this.soleAttempt = new Permits(node.fibers(), 1);
+        this.changed = new Signal(node.fibers());
+        this.shared = new Partition.Shared(
+                admission,
+                new Permits(node.fibers(), node.platform().scheduler().cores()),
+                new Permits(node.fibers(), 1),
+                this::noteChange);
+        node.rpc().serveNotices(Directive.class, this::follow);
+        node.rpc().serve(Frame.class, this::receive);
+        node.rpc().serve(Submit.class, this::submit);
+        node.rpc().serve(ReadInput.class, this::readInput);
+        node.rpc().serve(Ask.class, this::answer);
+        node.fibers().spawn(this::sendReports);
+    }
+
+    public Admission admission() {
+        return admission;
+    }
+
+    private void follow(int sender, Directive directive) {
+        if (!view.hear(sender, directive)) {
+            return;
+        }
+        NavigableSet<Integer> avoided = new TreeSet<>();
+        IntStream.concat(
+                        Arrays.stream(directive.downNodes()),
+                        Arrays.stream(node.rpc().unreachableNodes()))
+                .filter(other -> other != node.id())
+                .forEach(avoided::add);
+        node.platform().ledgers().avoid(avoided);
+        if (view.plan().epoch() > adoptedEpoch) {
+            adopt(view.plan());
+        }
+        partitions.values().forEach(Partition::dropPublished);
+        if (attempt != null && directive.progress().epoch() == adoptedEpoch) {
+            attempt.direct(directive.batch());
+        }
+        view.changed().raise();
+        noteChange();
+    }
+
+    private void adopt(Plan plan) {
+        adoptedEpoch = plan.epoch();
+        if (attempt != null) {
+            attempt.cancel();
+            attempt = null;
+        }
+        boolean member = plan.members().contains(new Plan.Member(node.id(), incarnation));
+        for (int number = 0; number < plan.owners().length; number++) {
+            boolean owned = member && plan.owners()[number] == node.id();
+            Partition held = partitions.get(number);
+            if (held != null && (!owned || held.ownedSince() != plan.ownedSince()[number])) {
+                held.close();
+                partitions.remove(number);
+            }
+            if (owned) {
+                partitions.computeIfAbsent(number, added -> new Partition(node, shared, plan, added));
+            }
+        }
+        if (member) {
+            attempt = new Attempt(node, plan, List.copyOf(partitions.values()), soleAttempt, changed, this::noteChange);
+        }
+    }
+
+    private Request.Done receive(Frame frame) {
+        if (attempt == null) {
+            throw EngineException.unavailable("Node " + node.id() + " has no work");
+        }
+        attempt.receive(frame);
+        return new Request.Done();
+    }
+
+    private Verdict submit(Submit request) {
+        InputLog log = restored(request.partition(), Partition::input);
+        if (!view.isInContact()) {
+            throw EngineException.unavailable("Node " + node.id() + " is not in contact with a coordinator");
+        }
+        return log.submit(request.submission());
+    }
+
+    private ReadInput.Page readInput(ReadInput request) {
+        requireEpoch(request.epoch());
+        return restored(request.partition(), Partition::input).read(request);
+    }
+
+    private Ask.Answers answer(Ask ask) {
+        requireEpoch(ask.epoch());
+        Query query = node.catalog().queries().get(ask.query());
+        List<Supplier<Rows>> answers = new ArrayList<>();
+        for (PartitionRows request : ask.requests()) {
+            CarriedState state = restored(request.partition(), Partition::state).state();
+            answers.add(() -> state.answer(query, request.rows(), ask.window()));
+        }
+        return new Ask.Answers(
+                node.fibers().compute(() -> answers.stream().map(Supplier::get).toList()));
+    }
+
+    /** An owner in that epoch or a later one holds exactly what was committed, up to any window published by then. */
+    private void requireEpoch(long epoch) {
+        if (adoptedEpoch < epoch) {
+            throw EngineException.unavailable("Node " + node.id() + " has not heard of the latest plan");
+        }
+    }
+
+    /** Returns one side of a partition, after a short wait for it to be restored. */
+    private <T> T restored(int number, Function<Partition, Optional<T>> side) {
+        Supplier<Optional<T>> current =
+                () -> Optional.ofNullable(partitions.get(number)).flatMap(side);
+        changed.await(() -> !partitions.containsKey(number) || current.get().isPresent(), Router.RESEND_MILLIS / 2);
+        return current.get()
+                .orElseThrow(() -> EngineException.unavailable("Partition " + number + " is being moved or restored"));
+    }
+
+    private List<InputLog> inputLogs() {
+        return partitions.values().stream()
+                .flatMap(partition -> partition.input().stream())
+                .toList();
+    }
+
+    private void noteChange() {
+        reportDue = true;
+        changed.raise();
+    }
+
+    private void sendReports() {
+        while (true) {
+            changed.await(() -> reportDue);
+            reportDue = false;
+            node.rpc()
+                    .tell(
+                            view.coordinator(),
+                            new Report(
+                                    incarnation,
+                                    ++reportSequence,
+                                    view.term(),
+                                    view.sequence(),
+                                    node.platform().scheduler().wallMillis(),
+                                    adoptedEpoch,
+                                    reportInput(),
+                                    attempt == null ? new Report.Looping(false, "", "", null) : attempt.report(),
+                                    node.rpc().unreachableNodes(),
+                                    node.platform().ledgers().copies(),
+                                    partitions.values().stream()
+                                            .map(Partition::trouble)
+                                            .filter(trouble -> !trouble.isEmpty())
+                                            .findFirst()
+                                            .orElse("")));
+        }
+    }
+
+    private Report.Input reportInput() {
+        List<InputLog> logs = inputLogs();
+        long sealedBelow = logs.size() < partitions.size()
+                ? 0
+                : logs.stream()
+                        .mapToLong(InputLog::sealedBelow)
+                        .reduce(view.progress().firstOpen(), Math::min);
+        return new Report.Input(
+                partitions.values().stream().allMatch(Partition::isAccepting),
+                admission.isPushingBack(),
+                admission.oldestFedWindow(),
+                sealedBelow,
+                Report.Waiting.merge(logs.stream()
+                        .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
+                        .toList()),
+                admission.backlogBytes());
+    }
+}
