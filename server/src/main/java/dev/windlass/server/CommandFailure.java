@@ -1,5 +1,7 @@
 package dev.windlass.server;
 
+import java.util.function.Supplier;
+
 /** Ends a command with a message that tells the user what is wrong, and no stack trace. */
 public final class CommandFailure extends RuntimeException {
     public CommandFailure(String message) {
@@ -8,5 +10,14 @@ public final class CommandFailure extends RuntimeException {
 
     public CommandFailure(String message, Throwable cause) {
         super(message, cause);
+    }
+
+    /** Runs code that examines a user's input, and turns its {@link IllegalArgumentException} into a failure. */
+    public static <T> T onBadInput(Supplier<T> examiner) {
+        try {
+            return examiner.get();
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+        }
     }
 }

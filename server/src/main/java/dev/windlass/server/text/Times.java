@@ -1,11 +1,28 @@
 package dev.windlass.server.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.DateTimeException;
 import java.time.Instant;
 
 /** Times written as milliseconds since 1970, or in RFC 3339. */
 public final class Times {
+    /** So many digits cannot overflow a long. */
+    private static final int SAFE_DIGITS = 18;
+
     private Times() {}
+
+    /** Does what {@link #parseMillis(String)} does for UTF-8, and makes no object for plain digits. */
+    public static long parseMillis(byte[] utf8, int offset, int length) {
+        boolean plain = length > 0 && length <= SAFE_DIGITS;
+        long millis = 0;
+        for (int position = offset; plain && position < offset + length; position++) {
+            int digit = utf8[position] - '0';
+            plain = digit >= 0 && digit <= 9;
+            millis = millis * 10 + digit;
+        }
+        return plain ? millis : parseMillis(new String(utf8, offset, length, UTF_8));
+    }
 
     /**
      * Returns milliseconds since 1970, rounding down, or throws an {@link IllegalArgumentException} that a user can be

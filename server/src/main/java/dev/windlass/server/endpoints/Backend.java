@@ -1,0 +1,94 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.ClusterStatus.NodeStatus;
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.text.Numbers;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The node behind the endpoints. HTTP is served from the start, so that a node can say why it is not up yet. */
+public final class Backend {
+    private static final String STARTING =
+            "This node is starting: it opens its data and waits for a majority of the voters";
+
+    private final NodeConfig node;
+    private final EngineSettings settings;
+    private final ComponentsJob job;
+    private volatile @Nullable Engine engine;
+
+    public Backend(NodeConfig node, EngineSettings settings, ComponentsJob job) {
+        this.node = node;
+        this.settings = settings;
+        this.job = job;
+    }
+
+    /** Ends the start-up, during which all calls but the status get a 503. */
+    public void attach(Engine started) {
+        engine = started;
+    }
+
+    NodeConfig node() {
+        return node;
+    }
+
+    EngineSettings settings() {
+        return settings;
+    }
+
+    ComponentsJob job() {
+        return job;
+    }
+
+    Engine engine() {
+        Engine started = engine;
+        if (started == null) {
+            throw EngineException.unavailable(STARTING);
+        }
+        return started;
+    }
+
+    ClusterStatus status() {
+        if (engine != null) {
+            return engine().status();
+        }
+        List<NodeStatus> nodes = IntStream.range(0, settings.nodes())
+                .mapToObj(id -> id == node.id()
+                        ? new NodeStatus(id, NodeState.RECOVERING, 0, "starting")
+                        : new NodeStatus(id, NodeState.UNKNOWN, 0, ""))
+                .toList();
+        return new ClusterStatus(false, false, null, null, settings.clock(), null, 0, 0, STARTING, nodes);
+    }
+
+    /** Returns the window that a read names, or else the latest. */
+    long windowFor(Call call) {
+        return call.parameter("window", Numbers::parse).orElseGet(this::latestWindow);
+    }
+
+    long latestWindow() {
+        return engine().latestWindow()
+                .orElseThrow(
+                        () -> new EngineException(EngineException.Reason.NOT_PUBLISHED, "No window is published yet"));
+    }
+
+    ComponentsReader reader(long window) {
+        return job.reader(engine().open(window));
+    }
+
+    RingReader ringReader(long window) {
+        if (reader(window) instanceof RingReader rings) {
+            return rings;
+        }
+        throw new Problem(501, "This cluster's job, " + job.jobName() + ", keeps only labels and sizes");
+    }
+}

@@ -1,0 +1,85 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.cluster.Port;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.ClusterStatus.NodeStatus;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.links.JsonValues;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Shows how the cluster is doing, and drives its clock. */
+record Control(Backend backend) {
+    record Status(
+            boolean ready,
+            boolean fullyReplicated,
+            @Nullable Long published,
+            @Nullable Long firstOpenWindow,
+            String blockedBy,
+            long backlogBytes,
+            ClockMode clock,
+            long windowMs,
+            long graceMs,
+            int futureWindows,
+            boolean acceptsUntil,
+            String job,
+            @Nullable Integer coordinator,
+            long epoch,
+            int node,
+            long heapUsedBytes,
+            long heapMaxBytes,
+            List<Member> nodes) {}
+
+    record Member(int id, NodeState state, String url, int partitions, String detail) {}
+
+    void status(Call call, Reply reply) {
+        ClusterStatus cluster = backend.status();
+        EngineSettings settings = backend.settings();
+        Runtime runtime = Runtime.getRuntime();
+        reply.json(new Status(
+                cluster.ready(),
+                cluster.fullyReplicated(),
+                cluster.published(),
+                cluster.firstOpenWindow(),
+                cluster.blockedBy(),
+                cluster.backlogBytes(),
+                cluster.clock(),
+                settings.window().toMillis(),
+                settings.grace().toMillis(),
+                settings.futureWindows(),
+                cluster.clock() == ClockMode.MANUAL,
+                backend.job().jobName(),
+                cluster.coordinator(),
+                cluster.epoch(),
+                backend.node().id(),
+                runtime.totalMemory() - runtime.freeMemory(),
+                runtime.maxMemory(),
+                cluster.nodes().stream().map(this::member).toList()));
+    }
+
+    void watermark(Call call, Reply reply) {
+        long time = call.jsonField("time", value -> JsonValues.time("time", value));
+        backend.engine().advanceWatermark(time);
+        reply.json(Map.of("time", time));
+    }
+
+    void clock(Call call, Reply reply) {
+        String mode = call.jsonField("mode", value -> JsonValues.text("mode", value));
+        if (!mode.equals("wall")) {
+            throw Problem.badRequest("The mode can only be changed to 'wall'");
+        }
+        backend.engine().useWallClock();
+        reply.json(Map.of("mode", mode));
+    }
+
+    private Member member(NodeStatus node) {
+        String url = "http://" + backend.node().nodes().get(node.id()).hostAndPort(Port.HTTP);
+        return new Member(node.id(), node.state(), url, node.partitions(), node.detail());
+    }
+}

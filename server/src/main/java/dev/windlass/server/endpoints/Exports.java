@@ -1,0 +1,62 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkEnd;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.text.CsvWriter;
+import dev.windlass.server.text.LabelsCsv;
+import dev.windlass.server.text.Numbers;
+import java.io.OutputStream;
+import java.util.Optional;
+
+/** Streams CSV, fetching each page only when the client has taken the one before. */
+record Exports(Backend backend) {
+    private static final int MAX_PARTS = 65_536;
+
+    void labels(Call call, Reply reply) {
+        Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
+        Optional<Integer> part = call.parameter("part", Numbers.between(0, parts.orElse(MAX_PARTS) - 1));
+        if (part.isPresent() != parts.isPresent()) {
+            throw Problem.badRequest("The parameters 'part' and 'of' go together");
+        }
+        long window = backend.windowFor(call);
+        LabelsCsv.write(backend.reader(window).labels(part.orElse(0), parts.orElse(1)), csvOf(window, reply));
+    }
+
+    void merges(Call call, Reply reply) {
+        long window = windowInPath(call);
+        LabelsCsv.writeMerges(backend.ringReader(window).merges(), csvOf(window, reply));
+    }
+
+    void links(Call call, Reply reply) {
+        long window = windowInPath(call);
+        CsvWriter csv = new CsvWriter(csvOf(window, reply));
+        csv.row("src", "dst", "time", "kind");
+        backend.engine().readInput(window, links -> {
+            for (int row = 0; row < links.size(); row++) {
+                writeEnd(LinkEnd.SRC, links, row, csv);
+                writeEnd(LinkEnd.DST, links, row, csv);
+                csv.number(LinkRows.time(links, row));
+                csv.text(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+                csv.endRow();
+            }
+        });
+        csv.flush();
+    }
+
+    private long windowInPath(Call call) {
+        return call.argument(text -> text.equals("latest") ? backend.windowFor(call) : Numbers.parse(text));
+    }
+
+    private static void writeEnd(LinkEnd end, Rows links, int row, CsvWriter csv) {
+        csv.account(end.key(links, row), links.bytes(), end.textOffset(links, row), end.textLength(links, row));
+    }
+
+    private static OutputStream csvOf(long window, Reply reply) {
+        reply.header("Windlass-Window", Long.toString(window));
+        return reply.stream("text/csv; charset=utf-8");
+    }
+}

@@ -1,0 +1,97 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.links.Batch;
+import dev.windlass.server.links.Encoding;
+import dev.windlass.server.text.Times;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Takes in links. Which are invalid follows from the body, and which are late or future from the engine's stored
+ * verdict, so a repeated request gets the same reply although no reply is kept.
+ */
+record Ingest(Backend backend) {
+    private static final String KEY_HEADER = "Idempotency-Key";
+    private static final int MAX_KEY_BYTES = 128;
+    private static final byte[] NO_NOTE = {};
+
+    void links(Call call, Reply reply) {
+        Encoding encoding =
+                call.header("Content-Type", type -> type).flatMap(Encoding::of).orElseThrow(Ingest::unknownEncoding);
+        String key = call.header(KEY_HEADER, Ingest::checkKey)
+                .orElseGet(() -> UUID.randomUUID().toString());
+        long until = call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE);
+        Engine engine = backend.engine();
+
+        byte[] body = call.body(encoding.memoryFactor());
+        long fingerprint = encoding.fingerprint(body);
+        Batch batch = Problem.onBadInput(() -> encoding.decode(body));
+        if (batch.rows().encodedBytes() > Submission.MAX_BYTES) {
+            throw new Problem(413, "The body holds too many links for one batch: send its " + batch.size() + " in two");
+        }
+        Verdict verdict = engine.submit(new Submission(key, fingerprint, batch.rows(), NO_NOTE, until));
+
+        reply.header(KEY_HEADER, key);
+        reply.writeJson(json -> writeVerdicts(batch, verdict, json));
+    }
+
+    private static void writeVerdicts(Batch batch, Verdict verdict, JsonGenerator json) {
+        Rows rows = batch.rows();
+        int accepted = 0;
+        for (int row = 0; row < rows.size(); row++) {
+            accepted += verdict.accepts(LinkRows.time(rows, row)) ? 1 : 0;
+        }
+        json.writeStartObject().writeNumberProperty("accepted", accepted).writeArrayPropertyStart("rejected");
+        if (accepted < batch.size()) {
+            writeRejections(batch, verdict, json);
+        }
+        json.writeEndArray().writeEndObject();
+    }
+
+    private static void writeRejections(Batch batch, Verdict verdict, JsonGenerator json) {
+        List<Batch.Invalid> invalid = batch.invalid();
+        int invalidSeen = 0;
+        for (int index = 0; index < batch.size(); index++) {
+            if (invalidSeen < invalid.size() && invalid.get(invalidSeen).index() == index) {
+                startRejection(index, "invalid", json)
+                        .writeStringProperty(
+                                "detail", invalid.get(invalidSeen++).detail())
+                        .writeEndObject();
+                continue;
+            }
+            long time = LinkRows.time(batch.rows(), index - invalidSeen);
+            if (!verdict.accepts(time)) {
+                startRejection(index, time < verdict.fromTime() ? "late" : "future", json)
+                        .writeEndObject();
+            }
+        }
+    }
+
+    private static JsonGenerator startRejection(int index, String reason, JsonGenerator json) {
+        return json.writeStartObject().writeNumberProperty("index", index).writeStringProperty("reason", reason);
+    }
+
+    /** A header's text has one character for each byte that was sent. */
+    private static String checkKey(String key) {
+        if (key.isEmpty() || key.length() > MAX_KEY_BYTES) {
+            throw new IllegalArgumentException("it has " + key.length() + " bytes, and needs 1 to " + MAX_KEY_BYTES);
+        }
+        return key;
+    }
+
+    private static Problem unknownEncoding() {
+        List<String> types =
+                Arrays.stream(Encoding.values()).map(Encoding::mediaType).toList();
+        return new Problem(415, "The Content-Type must be one of " + String.join(", ", types));
+    }
+}

@@ -1,0 +1,112 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.text.Numbers;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The reads with which an analyst investigates a component. */
+record Rings(Backend backend) {
+    private static final int DEFAULT_MEMBERS = 1_000;
+    private static final int DEFAULT_LIMIT = 100;
+
+    record Members(
+            long window,
+            AccountId label,
+            long size,
+            AccountIds members,
+            @Nullable String next) {}
+
+    record Top(long window, List<RingReader.Ring> components) {}
+
+    record Path(long window, boolean connected, @Nullable List<Link> links) {}
+
+    record History(
+            long window,
+            AccountId label,
+            long size,
+            @Nullable Long formedWindow,
+            List<RingReader.Merge> merges,
+            boolean more) {}
+
+    void members(Call call, Reply reply) {
+        AccountId account = call.argument(AccountId::parse);
+        int limit = limit(call, DEFAULT_MEMBERS, RingReader.MAX_MEMBERS);
+        Optional<Cursor> cursor = call.parameter("cursor", Cursor::parse);
+        long window = cursor.map(page -> page.windowFor(call)).orElseGet(() -> backend.windowFor(call));
+        call.reserve((long) limit * Accounts.BYTES_PER_RESULT);
+        RingReader reader = backend.ringReader(window);
+        RingReader.Members page = Problem.onBadInput(() -> reader.members(
+                        account, limit, cursor.map(Cursor::position).orElse(null)))
+                .orElseThrow(() -> Accounts.unseen(account, window));
+        String next = page.next() == null ? null : new Cursor(window, page.next()).format();
+        reply.json(new Members(window, page.label(), page.size(), page.members(), next));
+    }
+
+    void top(Call call, Reply reply) {
+        RingReader.Order order = call.parameter("by", Rings::parseOrder).orElse(RingReader.Order.SIZE);
+        int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_RINGS);
+        long maxSize = call.parameter("max_size", Numbers::parse).orElse(Long.MAX_VALUE);
+        long window = backend.windowFor(call);
+        RingReader reader = backend.ringReader(window);
+        reply.json(new Top(window, Problem.onBadInput(() -> reader.top(order, limit, maxSize))));
+    }
+
+    void path(Call call, Reply reply) {
+        AccountId from = call.requiredParameter("from", AccountId::parse);
+        AccountId to = call.requiredParameter("to", AccountId::parse);
+        long window = backend.windowFor(call);
+        RingReader.Path path = backend.ringReader(window).path(from, to);
+        reply.json(new Path(window, path.connected(), path.links()));
+    }
+
+    void history(Call call, Reply reply) {
+        AccountId account = call.argument(AccountId::parse);
+        int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_MERGES);
+        long window = backend.windowFor(call);
+        RingReader.History ring =
+                backend.ringReader(window).history(account, limit).orElseThrow(() -> Accounts.unseen(account, window));
+        reply.json(new History(window, ring.label(), ring.size(), ring.formedWindow(), ring.merges(), ring.more()));
+    }
+
+    private static int limit(Call call, int fallback, int max) {
+        return call.parameter("limit", Numbers.between(1, max)).orElse(fallback);
+    }
+
+    private static RingReader.Order parseOrder(String text) {
+        return switch (text) {
+            case "size" -> RingReader.Order.SIZE;
+            case "growth" -> RingReader.Order.GROWTH;
+            default -> throw new IllegalArgumentException("it must be size or growth");
+        };
+    }
+
+    /** Carries the window, so that all pages read the same one even if the client does not name it. */
+    private record Cursor(long window, String position) {
+        static Cursor parse(String text) {
+            String[] parts = text.split("_", 2);
+            if (parts.length < 2) {
+                throw new IllegalArgumentException("it must be the 'next' of an earlier page");
+            }
+            return new Cursor(Numbers.parse(parts[0]), parts[1]);
+        }
+
+        String format() {
+            return window + "_" + position;
+        }
+
+        long windowFor(Call call) {
+            if (call.parameter("window", Numbers::parse).orElse(window) != window) {
+                throw Problem.badRequest("The cursor belongs to window " + window);
+            }
+            return window;
+        }
+    }
+}

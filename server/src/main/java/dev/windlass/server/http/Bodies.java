@@ -1,0 +1,84 @@
+package dev.windlass.server.http;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongConsumer;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+
+/** Reads a request's body within limits on size, time and memory. */
+final class Bodies {
+    static final int MAX_BYTES = 16 << 20;
+    static final Duration MAX_TIME = Duration.ofSeconds(60);
+
+    /** Memory follows the bytes that have arrived, so a sender that stalls after its headers holds next to none. */
+    private static final int FIRST_CAPACITY = 32 << 10;
+
+    private static final int GROWTH_FACTOR = 16;
+
+    private Bodies() {}
+
+    /** Returns the body, after calling {@code reserve} with each further number of bytes that it is about to take. */
+    static byte[] read(Request request, LongConsumer reserve) {
+        String coding = request.getHeaders().get(HttpHeader.CONTENT_ENCODING);
+        if (coding != null && !coding.equalsIgnoreCase("identity")) {
+            throw new Problem(HttpStatus.UNSUPPORTED_MEDIA_TYPE_415, "Send the body without a Content-Encoding");
+        }
+        if (request.getLength() > MAX_BYTES) {
+            throw tooLarge();
+        }
+        int limit = request.getLength() < 0 ? MAX_BYTES : (int) request.getLength();
+        // Closing the stream early would fail the request, and the refusal with it.
+        InputStream in = Content.Source.asInputStream(request);
+        byte[] body = {};
+        int size = 0;
+        try {
+            while (size < limit) {
+                if (size == body.length) {
+                    int capacity = Math.min(limit, Math.max(FIRST_CAPACITY, size * GROWTH_FACTOR));
+                    reserve.accept(capacity - size);
+                    body = Arrays.copyOf(body, capacity);
+                }
+                int count = in.read(body, size, body.length - size);
+                if (count < 0) {
+                    return Arrays.copyOf(body, size);
+                }
+                size += count;
+                if (System.nanoTime() - request.getHeadersNanoTime() > MAX_TIME.toNanos()) {
+                    throw tooSlow();
+                }
+            }
+            if (in.read() >= 0) {
+                throw tooLarge();
+            }
+            return body;
+        } catch (IOException | RuntimeException e) {
+            throw explain(e, size);
+        }
+    }
+
+    private static Problem explain(Exception failure, int size) {
+        if (failure instanceof Problem problem) {
+            return problem;
+        }
+        if (failure.getCause() instanceof TimeoutException) {
+            return tooSlow();
+        }
+        return Problem.badRequest("The body is cut short, or its chunks are malformed, after " + size + " bytes");
+    }
+
+    private static Problem tooLarge() {
+        return new Problem(
+                HttpStatus.PAYLOAD_TOO_LARGE_413, "The body is larger than the limit of " + (MAX_BYTES >> 20) + " MiB");
+    }
+
+    private static Problem tooSlow() {
+        return new Problem(
+                HttpStatus.REQUEST_TIMEOUT_408, "The body did not arrive within " + MAX_TIME.toSeconds() + " seconds");
+    }
+}

@@ -1,0 +1,86 @@
+package dev.windlass.server.http;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/** Serves a list of routes over HTTP/1.1. */
+public final class HttpServer implements AutoCloseable {
+    private static final int MAX_CONNECTIONS = 10_000;
+    private static final int MAX_HEADER_BYTES = 16 << 10;
+    private static final int ACCEPT_QUEUE = 1_024;
+    private static final int READ_BUFFER_BYTES = 64 << 10;
+    private static final int MIN_THREADS = 4;
+
+    /** Threads that no lane can take, so that a refusal never waits for one. */
+    private static final int SPARE_THREADS = 32;
+
+    private final Server server;
+    private final ServerConnector connector;
+
+    private HttpServer(List<Route> routes, Set<String> hostNames) {
+        // Platform threads, because the operating system pre-empts them. On virtual threads, decoding large bodies
+        // would keep the engine's heartbeats off the carriers.
+        int laneThreads = routes.stream()
+                .map(Route::lane)
+                .distinct()
+                .mapToInt(Lane::maxRequests)
+                .sum();
+        QueuedThreadPool threads = new QueuedThreadPool(laneThreads + SPARE_THREADS, MIN_THREADS);
+        threads.setName("http");
+        server = new Server(threads);
+
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        http.setRequestHeaderSize(MAX_HEADER_BYTES);
+        http.setInputBufferSize(READ_BUFFER_BYTES);
+        // Jetty's checks protect servers that map paths to files. Ours hold ids, which may be "..", or contain "/".
+        http.setUriCompliance(UriCompliance.UNSAFE);
+
+        connector = new ServerConnector(server, 1, 1, new HttpConnectionFactory(http));
+        connector.setAcceptQueueSize(ACCEPT_QUEUE);
+        connector.setIdleTimeout(Bodies.MAX_TIME.toMillis());
+        server.addConnector(connector);
+        server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
+        server.setHandler(new Router(routes, new SiteGuard(hostNames)));
+        server.setErrorHandler(Router::refuseMalformed);
+    }
+
+    /**
+     * Starts to serve.
+     *
+     * @param hostNames the names by which clients may call this server, besides {@code localhost} and any IP address
+     * @throws IOException if the address cannot be bound
+     */
+    public static HttpServer start(InetSocketAddress address, List<String> hostNames, List<Route> routes)
+            throws IOException {
+        HttpServer http = new HttpServer(
+                routes,
+                hostNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toSet()));
+        http.connector.setHost(address.getHostString());
+        http.connector.setPort(address.getPort());
+        http.connector.open();
+        LifeCycle.start(http.server);
+        return http;
+    }
+
+    public int port() {
+        return connector.getLocalPort();
+    }
+
+    @Override
+    public void close() {
+        LifeCycle.stop(server);
+    }
+}

@@ -1,0 +1,76 @@
+package dev.windlass.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.function.BiConsumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** JSON as requests and replies use it. Records are written with their components in snake case, and enums in lower case. */
+public final class Json {
+    public static final String MEDIA_TYPE = "application/json";
+    public static final int MAX_NESTING = 32;
+
+    static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_NESTING)
+                            .build())
+                    .build())
+            .addModule(new AccountJson())
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM, StreamWriteFeature.AUTO_CLOSE_CONTENT)
+            .build();
+
+    private Json() {}
+
+    public static String toText(Object value) {
+        return MAPPER.writeValueAsString(value);
+    }
+
+    /**
+     * Reads exactly one object, handing over each field's name with the parser on its value. What the consumer does not
+     * read is skipped.
+     *
+     * @throws IllegalArgumentException if the bytes are anything else, with a message that a user can be shown
+     */
+    public static void readObject(byte[] utf8, int offset, int length, BiConsumer<String, JsonParser> fields) {
+        CharBuffer text = decode(utf8, offset, length);
+        try (JsonParser parser = MAPPER.createParser(text.array(), 0, text.limit())) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                throw new IllegalArgumentException("Expected a JSON object");
+            }
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                parser.nextToken();
+                fields.accept(name, parser);
+                parser.skipChildren();
+            }
+            if (parser.nextToken() != null) {
+                throw new IllegalArgumentException("More follows the JSON object");
+            }
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException("Malformed JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** The JDK's decoder refuses overlong and other ill-formed sequences, which could turn two ids into one. */
+    private static CharBuffer decode(byte[] utf8, int offset, int length) {
+        try {
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8, offset, length));
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException("The JSON is not valid UTF-8", e);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.windlass.server.http;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Ends a request with an RFC 9457 problem, whose {@code detail} is the message. */
+public final class Problem extends RuntimeException {
+    static final String MEDIA_TYPE = "application/problem+json";
+
+    private final int status;
+    private final Map<String, Object> fields = new LinkedHashMap<>();
+
+    public Problem(int status, String detail) {
+        super(detail, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+        this.status = status;
+        fields.put("status", status);
+        fields.put("title", HttpStatus.getMessage(status));
+        fields.put("detail", detail);
+    }
+
+    public static Problem badRequest(String detail) {
+        return new Problem(HttpStatus.BAD_REQUEST_400, detail);
+    }
+
+    /** Runs code that examines a client's input, and turns its {@link IllegalArgumentException} into a 400. */
+    public static <T> T onBadInput(Supplier<T> examiner) {
+        try {
+            return examiner.get();
+        } catch (IllegalArgumentException e) {
+            throw badRequest(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Adds a field to the reply. */
+    public Problem with(String name, Object value) {
+        fields.put(name, value);
+        return this;
+    }
+
+    public int status() {
+        return status;
+    }
+
+    /** Tells whether the same request may succeed later, or on another node. */
+    boolean isTemporary() {
+        return status == HttpStatus.TOO_MANY_REQUESTS_429 || status == HttpStatus.SERVICE_UNAVAILABLE_503;
+    }
+
+    byte[] toJson() {
+        return Json.MAPPER.writeValueAsBytes(fields);
+    }
+}

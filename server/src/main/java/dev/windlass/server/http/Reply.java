@@ -1,0 +1,93 @@
+package dev.windlass.server.http;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Response;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * A 200 reply. It ends only when its endpoint returns. If the endpoint throws instead, the client gets a problem while
+ * nothing has been sent, and a broken connection after that.
+ */
+public final class Reply {
+    private static final int SEND_FROM_BYTES = 32 << 10;
+
+    private final Response response;
+    private byte[] unsent = {};
+    private int unsentSize;
+
+    Reply(Response response) {
+        this.response = response;
+    }
+
+    public void header(String name, String value) {
+        response.getHeaders().put(name, value);
+    }
+
+    public void json(Object value) {
+        writeJson(json -> json.writePOJO(value));
+    }
+
+    /** Writes JSON that is too long to hold as objects. */
+    public void writeJson(Consumer<JsonGenerator> writer) {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.MEDIA_TYPE);
+        try (JsonGenerator json = Json.MAPPER.createGenerator(new Body())) {
+            writer.accept(json);
+            json.writeRaw('\n');
+        }
+    }
+
+    /** Returns a body of any length. It is always sent in chunks, because only the last chunk proves it whole. */
+    public OutputStream stream(String contentType) {
+        if (response.getRequest().getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_1) {
+            throw new Problem(
+                    HttpStatus.HTTP_VERSION_NOT_SUPPORTED_505,
+                    "This call needs HTTP/1.1, in which a cut reply cannot look whole");
+        }
+        response.getHeaders()
+                .put(HttpHeader.CONTENT_TYPE, contentType)
+                .put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+        return new Body();
+    }
+
+    void end() throws IOException {
+        send(/* last= */ true);
+    }
+
+    private void send(boolean last) throws IOException {
+        Content.Sink.write(response, last, ByteBuffer.wrap(unsent, 0, unsentSize));
+        unsentSize = 0;
+    }
+
+    private final class Body extends OutputStream {
+        @Override
+        public void write(int b) throws IOException {
+            write(new byte[] {(byte) b}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (unsentSize + length > unsent.length) {
+                unsent = Arrays.copyOf(unsent, 2 * unsentSize + length);
+            }
+            System.arraycopy(bytes, offset, unsent, unsentSize, length);
+            unsentSize += length;
+            if (unsentSize >= SEND_FROM_BYTES) {
+                flush();
+            }
+        }
+
+        @Override
+        public void flush() throws IOException {
+            send(/* last= */ false);
+        }
+    }
+}

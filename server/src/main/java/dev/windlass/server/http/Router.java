@@ -1,0 +1,138 @@
+package dev.windlass.server.http;
+
+import dev.windlass.server.text.Excerpts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.exc.JacksonIOException;
+
+/** Hands each request to the first route that fits it, and turns every failure into a {@link Problem}. */
+final class Router extends Handler.Abstract {
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+    private static final int RETRY_AFTER_SECONDS = 1;
+
+    private final List<Route> routes;
+    private final SiteGuard guard;
+
+    Router(List<Route> routes, SiteGuard guard) {
+        this.routes = routes;
+        this.guard = guard;
+    }
+
+    @Override
+    public boolean handle(Request request, Response response, Callback callback) {
+        // An endpoint that waits for a window is not idle. Reads and writes that stall still time out.
+        request.addIdleTimeoutListener(_ -> false);
+        try {
+            dispatch(request, response);
+            callback.succeeded();
+        } catch (Problem problem) {
+            refuse(problem, request, response, callback);
+        } catch (IOException | UncheckedIOException | JacksonIOException | InterruptedException e) {
+            callback.failed(new EofException(e));
+        } catch (RuntimeException e) {
+            LOG.error("Could not answer {} {}", request.getMethod(), Excerpts.quote(path(request)), e);
+            refuse(
+                    new Problem(HttpStatus.INTERNAL_SERVER_ERROR_500, "Internal error: " + e),
+                    request,
+                    response,
+                    callback);
+        }
+        return true;
+    }
+
+    /** Answers a request that Jetty itself refused, before any route saw it. */
+    static boolean refuseMalformed(Request request, Response response, Callback callback) {
+        String detail = "The request is not valid HTTP: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
+        // Jetty answers a request line that it cannot make out with a 505, although the mistake is the client's.
+        int status = HttpStatus.isClientError(response.getStatus()) ? response.getStatus() : HttpStatus.BAD_REQUEST_400;
+        send(new Problem(status, detail), response, callback);
+        return true;
+    }
+
+    private void dispatch(Request request, Response response) throws IOException, InterruptedException {
+        guard.check(request);
+        List<String> path = Route.segments(path(request));
+        Route route = routes.stream()
+                .filter(candidate -> candidate.method().equals(request.getMethod()) && candidate.matches(path))
+                .findFirst()
+                .orElseThrow(() -> noRoute(request));
+        try (Lane.Pass pass = route.lane().enter()) {
+            addCommonHeaders(response);
+            Reply reply = new Reply(response);
+            route.endpoint().answer(new Call(request, route.argument(path), pass), reply);
+            reply.end();
+        }
+    }
+
+    private Problem noRoute(Request request) {
+        String allowed = allowedMethods(request);
+        String path = Excerpts.quote(path(request));
+        return allowed.isEmpty()
+                ? new Problem(HttpStatus.NOT_FOUND_404, "There is no call at " + path)
+                : new Problem(HttpStatus.METHOD_NOT_ALLOWED_405, path + " takes only " + allowed);
+    }
+
+    private String allowedMethods(Request request) {
+        List<String> path = Route.segments(path(request));
+        return String.join(
+                ", ",
+                routes.stream()
+                        .filter(route -> route.matches(path))
+                        .map(Route::method)
+                        .distinct()
+                        .toList());
+    }
+
+    private void refuse(Problem problem, Request request, Response response, Callback callback) {
+        if (response.isCommitted()) {
+            callback.failed(new EofException(problem));
+            return;
+        }
+        response.reset();
+        switch (problem.status()) {
+            case HttpStatus.METHOD_NOT_ALLOWED_405 ->
+                response.getHeaders().put(HttpHeader.ALLOW, allowedMethods(request));
+            case HttpStatus.REQUEST_TIMEOUT_408, HttpStatus.PAYLOAD_TOO_LARGE_413 ->
+                response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+            default -> {}
+        }
+        // Most clients send their whole body before they read. If the rest were not discarded, they would see a reset
+        // connection in place of the refusal. Discarding holds no thread and no memory.
+        Runnable discardBody = () -> Content.Source.consumeAll(request, Callback.from(callback::succeeded));
+        send(problem, response, Callback.from(discardBody, callback::failed));
+    }
+
+    private static void send(Problem problem, Response response, Callback callback) {
+        response.setStatus(problem.status());
+        addCommonHeaders(response);
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.MEDIA_TYPE);
+        if (problem.isTemporary()) {
+            response.getHeaders().put(HttpHeader.RETRY_AFTER, RETRY_AFTER_SECONDS);
+        }
+        response.write(true, ByteBuffer.wrap(problem.toJson()), callback);
+    }
+
+    private static void addCommonHeaders(Response response) {
+        response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store").put("X-Content-Type-Options", "nosniff");
+    }
+
+    /** Returns the path as it was sent. Decoding it before splitting it would break ids that hold a slash. */
+    private static String path(Request request) {
+        return Objects.requireNonNullElse(request.getHttpURI().getPath(), "");
+    }
+}

@@ -1,0 +1,43 @@
+package dev.windlass.server.http;
+
+import dev.windlass.server.text.Excerpts;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
+
+/**
+ * Keeps out web pages from other sites, which a user's browser would otherwise let in.
+ *
+ * @param hostNames the names, in lower case, under which the node may be called besides {@code localhost} and numbers
+ */
+record SiteGuard(Set<String> hostNames) {
+    private static final Pattern IP_ADDRESS = Pattern.compile("[0-9.]+|\\[[0-9a-f:.]+]");
+
+    void check(Request request) {
+        // A site can point its own name at this node, and its pages then count as the node's own. It cannot do that
+        // with an address.
+        String host = Request.getServerName(request).toLowerCase(Locale.ROOT);
+        if (!host.equals("localhost") && !IP_ADDRESS.matcher(host).matches() && !hostNames.contains(host)) {
+            throw forbidden("This node does not answer to the Host " + Excerpts.quote(host) + ": see --http-host");
+        }
+        HttpFields headers = request.getHeaders();
+        String origin = headers.get(HttpHeader.ORIGIN);
+        if (origin != null && !origin.equalsIgnoreCase("http://" + headers.get(HttpHeader.HOST))) {
+            throw forbidden("Requests from the Origin " + Excerpts.quote(origin) + " are not allowed");
+        }
+        // Images, scripts and frames are fetched with no Origin, and would tell a page a 200 from a 404.
+        String site = headers.get("Sec-Fetch-Site");
+        boolean foreign = "cross-site".equals(site) || "same-site".equals(site);
+        if (foreign && !"document".equals(headers.get("Sec-Fetch-Dest"))) {
+            throw forbidden("Pages from other sites may link to this node, but not embed it");
+        }
+    }
+
+    private static Problem forbidden(String detail) {
+        return new Problem(HttpStatus.FORBIDDEN_403, detail);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.windlass.server.links;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkRows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The links of one request, in order: the valid ones as rows, and what is wrong with each of the others. */
+public final class Batch {
+    public static final int MAX_INVALID = 100_000;
+
+    /** Later invalid links share one detail, so that a small body of rubbish cannot take much memory. */
+    private static final int MAX_DETAILS = 10_000;
+
+    private static final String NO_DETAIL = "Only the first " + MAX_DETAILS + " invalid links get a detail";
+
+    /** A link that is not valid. Its index counts all links of the request, from 0. */
+    public record Invalid(int index, String detail) {}
+
+    private final Rows rows = new Rows(LinkRows.WIDTH);
+    private final List<Invalid> invalid = new ArrayList<>();
+
+    Batch() {}
+
+    /** Returns the valid links, as {@link LinkRows}. */
+    public Rows rows() {
+        return rows;
+    }
+
+    public List<Invalid> invalid() {
+        return invalid;
+    }
+
+    /** Returns the number of links, valid or not. */
+    public int size() {
+        return rows.size() + invalid.size();
+    }
+
+    void addInvalid(IllegalArgumentException cause) {
+        if (invalid.size() == MAX_INVALID) {
+            Invalid first = invalid.getFirst();
+            throw new IllegalArgumentException("More than %d links are invalid. The first is link %d: %s"
+                    .formatted(MAX_INVALID, first.index(), first.detail()));
+        }
+        invalid.add(new Invalid(size(), invalid.size() < MAX_DETAILS ? String.valueOf(cause.getMessage()) : NO_DETAIL));
+    }
+}

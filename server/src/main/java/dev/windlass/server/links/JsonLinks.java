@@ -1,0 +1,60 @@
+package dev.windlass.server.links;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.server.http.Json;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Reads one JSON object from each line. Lines are parsed apart, so that a bad one spoils one link only. */
+final class JsonLinks {
+    private @Nullable AccountId src;
+    private @Nullable AccountId dst;
+    private @Nullable Long time;
+    private String kind = "";
+
+    private JsonLinks() {}
+
+    static void readInto(byte[] body, int start, Batch batch) {
+        int position = start;
+        while (position < body.length) {
+            if (Character.isWhitespace(body[position])) {
+                position++;
+                continue;
+            }
+            int lineStart = position;
+            while (position < body.length && body[position] != '\n') {
+                position++;
+            }
+            try {
+                JsonLinks line = new JsonLinks();
+                Json.readObject(body, lineStart, position - lineStart, line::readField);
+                Link.FORMAT.write(line.link(), batch.rows());
+            } catch (IllegalArgumentException e) {
+                batch.addInvalid(e);
+            }
+        }
+    }
+
+    private void readField(String name, JsonParser value) {
+        switch (name) {
+            case "src" -> src = JsonValues.account(name, value);
+            case "dst" -> dst = JsonValues.account(name, value);
+            case "time" -> time = JsonValues.time(name, value);
+            case "kind" -> kind = value.currentToken() == JsonToken.VALUE_NULL ? "" : JsonValues.text(name, value);
+            default -> {}
+        }
+    }
+
+    private Link link() {
+        return new Link(required("src", src), required("dst", dst), required("time", time), kind);
+    }
+
+    private static <T> T required(String name, @Nullable T value) {
+        if (value == null) {
+            throw new IllegalArgumentException(name + " is missing");
+        }
+        return value;
+    }
+}

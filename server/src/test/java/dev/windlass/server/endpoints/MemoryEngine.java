@@ -1,0 +1,141 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineException.Reason;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.local.LocalRunner;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The real loop in one JVM, on the manual clock, with hooks that let a test hold up or fail a call. */
+final class MemoryEngine implements Engine {
+    volatile Runnable beforeSubmit = () -> {};
+    volatile Runnable afterInput = () -> {};
+
+    private record Logged(long fingerprint, Verdict verdict) {}
+
+    private final EngineSettings settings;
+    private final LocalRunner runner;
+    private final Map<String, Logged> keys = new HashMap<>();
+    private final NavigableMap<Long, List<Rows>> input = new TreeMap<>();
+    private long firstOpen;
+
+    MemoryEngine(EngineSettings settings, JobPlan plan) {
+        this.settings = settings;
+        this.runner = new LocalRunner(plan, LocalRunner.Options.defaults());
+    }
+
+    @Override
+    public Verdict submit(Submission submission) {
+        beforeSubmit.run();
+        synchronized (this) {
+            Logged logged = keys.computeIfAbsent(submission.key(), _ -> log(submission));
+            if (logged.fingerprint() != submission.fingerprint()) {
+                throw new EngineException(Reason.KEY_REUSED, "The key was used for another request");
+            }
+            return logged.verdict();
+        }
+    }
+
+    @Override
+    public synchronized void advanceWatermark(long time) {
+        long end = Math.max(firstOpen, settings.windowOf(time));
+        input.subMap(firstOpen, end).forEach(runner::run);
+        firstOpen = end;
+        notifyAll();
+    }
+
+    @Override
+    public void useWallClock() {
+        throw EngineException.unavailable("There is no wall clock here");
+    }
+
+    @Override
+    public synchronized OptionalLong latestWindow() {
+        return firstOpen == 0 ? OptionalLong.empty() : OptionalLong.of(firstOpen - 1);
+    }
+
+    @Override
+    public synchronized WindowSummary summary(long window, Duration wait) {
+        long deadline = System.nanoTime() + wait.toNanos();
+        while (window >= firstOpen && System.nanoTime() < deadline) {
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw EngineException.unavailable("Stopping");
+            }
+        }
+        long records = inputOf(window).stream().mapToLong(Rows::size).sum();
+        return new WindowSummary(window, settings.startOf(window), settings.startOf(window + 1), records, 0, 1, 2, 3);
+    }
+
+    @Override
+    public Optional<WindowSummary> nextWithInput(long afterWindow) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public PublishedWindow open(long window) {
+        var _ = inputOf(window);
+        return runner.open(window);
+    }
+
+    @Override
+    public void readInput(long window, Consumer<Rows> consumer) {
+        inputOf(window).forEach(consumer);
+        afterInput.run();
+    }
+
+    @Override
+    public synchronized ClusterStatus status() {
+        Long published = firstOpen == 0 ? null : firstOpen - 1;
+        var self = new ClusterStatus.NodeStatus(0, ClusterStatus.NodeState.UP, 8, "");
+        return new ClusterStatus(
+                true, true, published, firstOpen, settings.clock(), 0, 1, 0, "the watermark", List.of(self));
+    }
+
+    private Logged log(Submission submission) {
+        long until = Math.max(submission.untilTime(), settings.startOf(firstOpen + settings.futureWindows() + 1));
+        Verdict verdict = new Verdict(settings.startOf(firstOpen), until, submission.note());
+        Rows records = submission.records();
+        Map<Long, Rows> byWindow = new HashMap<>();
+        for (int row = 0; row < records.size(); row++) {
+            long time = records.get(row, 0);
+            if (verdict.accepts(time)) {
+                byWindow.computeIfAbsent(settings.windowOf(time), _ -> new Rows(records.width()))
+                        .addCopy(records, row);
+            }
+        }
+        byWindow.forEach((window, rows) ->
+                input.computeIfAbsent(window, _ -> new ArrayList<>()).add(rows));
+        return new Logged(submission.fingerprint(), verdict);
+    }
+
+    private synchronized List<Rows> inputOf(long window) {
+        if (window >= firstOpen) {
+            throw new EngineException(Reason.NOT_PUBLISHED, "Window " + window + " is not published");
+        }
+        if (window < Math.max(0, firstOpen - settings.keptWindows())) {
+            throw new EngineException(Reason.NO_LONGER_KEPT, "Window " + window + " is no longer kept");
+        }
+        return input.getOrDefault(window, List.of());
+    }
+}
