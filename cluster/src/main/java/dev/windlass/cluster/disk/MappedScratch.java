@@ -17,12 +17,13 @@ import java.util.List;
  */
 public final class MappedScratch implements Scratch {
     private static final int SLAB_PAGES = (128 << 20) / Slab.PAGE_BYTES;
-    /** Left for the metadata store, without which nothing could be deleted to make room. */
-    private static final long RESERVED_DISK_BYTES = 32 << 20;
+    private static final long MAX_RESERVED_BYTES = 128 << 20;
 
     private final List<Slab> slabs = new ArrayList<>();
     private final Path directory;
     private final FileStore disk;
+    /** Left for the metadata store and for sealing ledgers, without which nothing could be deleted to make room. */
+    private final long reservedBytes;
 
     /** Empties the directory of whatever an earlier process has left there. */
     public MappedScratch(Path directory) throws IOException {
@@ -30,6 +31,7 @@ public final class MappedScratch implements Scratch {
         DurableFiles.deleteTree(directory);
         Files.createDirectories(directory);
         this.disk = Files.getFileStore(directory);
+        this.reservedBytes = Math.min(MAX_RESERVED_BYTES, disk.getTotalSpace() / 8);
     }
 
     @Override
@@ -77,9 +79,6 @@ public final class MappedScratch implements Scratch {
                 throw new IllegalStateException("Cannot allocate " + bytes + " bytes" + (closed ? " once closed" : ""));
             }
             try {
-                if (disk.getUsableSpace() < RESERVED_DISK_BYTES + bytes) {
-                    throw new IOException("The disk that holds " + directory + " is full");
-                }
                 Run run = take(Math.max(1, Math.ceilDiv(bytes, Slab.PAGE_BYTES)));
                 MemorySegment memory = zeroedOrGivenBack(run);
                 runs.add(run);
@@ -108,6 +107,9 @@ public final class MappedScratch implements Scratch {
 
         private MemorySegment zeroedOrGivenBack(Run run) throws IOException {
             try {
+                if (run.slab.grows(run.first, run.pages) && disk.getUsableSpace() < reservedBytes) {
+                    throw new IOException("The disk that holds " + directory + " is full");
+                }
                 return run.slab.zeroed(run.first, run.pages);
             } catch (IOException e) {
                 giveBack(run);

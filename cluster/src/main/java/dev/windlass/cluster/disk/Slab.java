@@ -24,6 +24,7 @@ final class Slab {
 
     private final MemorySegment memory;
     private final int pages;
+    private volatile int pagesOnDisk;
 
     Slab(Path directory, int pages) throws IOException {
         this.pages = pages;
@@ -60,6 +61,11 @@ final class Slab {
         return taken.isEmpty();
     }
 
+    /** Tells whether a run reaches past the part of the file that has been used before, and so needs more disk. */
+    boolean grows(int first, int count) {
+        return first + count > pagesOnDisk;
+    }
+
     /**
      * Zeroes a run through the file, which makes the file system find room for it now. Touching the mapping instead
      * would turn a full disk into a signal, at some later write.
@@ -71,6 +77,7 @@ final class Slab {
         for (long left = length; left > 0; left -= ZEROS.length) {
             file.write(ZEROS, 0, (int) Math.min(left, ZEROS.length));
         }
+        pagesOnDisk = Math.max(pagesOnDisk, first + count);
         return memory.asSlice(offset, length);
     }
 

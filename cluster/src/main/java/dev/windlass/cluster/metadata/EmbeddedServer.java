@@ -77,7 +77,7 @@ final class EmbeddedServer extends QuorumPeer {
     public void setAcceptedEpoch(long epoch) throws IOException {
         synchronized (promiseLock) {
             if (epoch > getAcceptedEpoch()) {
-                writer.write(() -> {
+                writer.guarded(() -> {
                     history.promise(epoch);
                     super.setAcceptedEpoch(epoch);
                 });
@@ -88,7 +88,7 @@ final class EmbeddedServer extends QuorumPeer {
     @Override
     public void setCurrentEpoch(long epoch) throws IOException {
         writer.joinEpoch(epoch, database);
-        writer.write(() -> super.setCurrentEpoch(epoch));
+        writer.guarded(() -> super.setCurrentEpoch(epoch));
     }
 
     /**

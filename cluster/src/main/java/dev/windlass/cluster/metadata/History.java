@@ -30,10 +30,9 @@ final class History {
     private volatile long snapshotPosition;
     private volatile long position;
 
-    History(Path root) throws IOException {
+    History(Path root) {
         this.root = root;
         this.directory = directoryIn(root);
-        DurableFiles.createDirectories(directory);
         this.promisedEpoch = new Mark(root, "promised");
         this.reached = new Mark(root, "reached");
     }
@@ -76,6 +75,9 @@ final class History {
 
     /** Reads the disk, while ZooKeeper is not running. */
     Image load() throws IOException {
+        DurableFiles.createDirectories(directory);
+        promisedEpoch.load();
+        reached.load();
         Image image = Image.read(root);
         position = image.position();
         return image;

@@ -20,7 +20,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  */
 final class HistoryWriter extends FileTxnSnapLog {
     private final History history;
-    private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    private final CompletableFuture<Exception> failure = new CompletableFuture<>();
     /** Writers share it, and {@link #close} takes it alone, so that no stray thread writes into the next run. */
     private final ReadWriteLock open = new ReentrantReadWriteLock();
 
@@ -34,8 +34,8 @@ final class HistoryWriter extends FileTxnSnapLog {
         this.history = history;
     }
 
-    /** Completes when a write fails. The server must then be stopped. */
-    CompletableFuture<IOException> failure() {
+    /** Completes when the disk fails. The server must then be stopped. */
+    CompletableFuture<Exception> failure() {
         return failure;
     }
 
@@ -43,7 +43,7 @@ final class HistoryWriter extends FileTxnSnapLog {
     void joinEpoch(long epoch, ZKDatabase database) throws IOException {
         long position = Math.max(database.getDataTreeLastProcessedZxid(), ZxidUtils.makeZxid(epoch, 0));
         database.setlastProcessedZxid(position);
-        write(() -> {
+        guarded(() -> {
             beginLog();
             history.saveSnapshot(new Image(position, database.getDataTree(), database.getSessionWithTimeOuts()));
         });
@@ -57,7 +57,7 @@ final class HistoryWriter extends FileTxnSnapLog {
         // A follower that rejoins its leader is sent the open proposals again, though it may hold them already.
         long position = request.getHdr().getZxid();
         if (position > Math.max(appended, history.position())) {
-            write(() -> super.append(request));
+            guarded(() -> super.append(request));
             appended = position;
         }
         return true;
@@ -65,7 +65,7 @@ final class HistoryWriter extends FileTxnSnapLog {
 
     @Override
     public void commit() throws IOException {
-        write(() -> {
+        guarded(() -> {
             super.commit();
             if (appended > history.position()) {
                 if (logIsNew) {
@@ -80,7 +80,7 @@ final class HistoryWriter extends FileTxnSnapLog {
     /** ZooKeeper calls this when the log has grown long, just before it asks for a snapshot. */
     @Override
     public void rollLog() throws IOException {
-        write(this::beginLog);
+        guarded(this::beginLog);
         snapshotDue = true;
     }
 
@@ -90,7 +90,7 @@ final class HistoryWriter extends FileTxnSnapLog {
         if (snapshotDue && !sync && tree.lastProcessedZxid >= history.snapshotPosition()) {
             snapshotDue = false;
             try {
-                write(() -> history.saveSnapshot(new Image(tree.lastProcessedZxid, tree, sessions)));
+                guarded(() -> history.saveSnapshot(new Image(tree.lastProcessedZxid, tree, sessions)));
             } catch (IOException e) {
                 // ZooKeeper would answer the checked exception by ending the process, even for a full disk.
                 throw new UncheckedIOException(e);
@@ -99,14 +99,30 @@ final class HistoryWriter extends FileTxnSnapLog {
         return getSnapDir();
     }
 
-    /** Refusing makes ZooKeeper drop its state and load it from the disk. */
+    /** Brings the state in memory up to the disk's. Refusing makes ZooKeeper drop that state and load it anew. */
     @Override
     public long fastForwardFromEdits(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
             throws IOException {
-        if (tree.lastProcessedZxid < history.snapshotPosition()) {
-            throw new IOException("The log does not reach back to the state in memory");
+        if (tree.lastProcessedZxid < history.position()) {
+            tree.lastProcessedZxid = new Image(tree.lastProcessedZxid, tree, sessions)
+                    .replay(this)
+                    .position();
         }
-        return super.fastForwardFromEdits(tree, sessions, listener);
+        if (tree.lastProcessedZxid < history.position()) {
+            throw new IOException("The log has a gap after 0x" + Long.toHexString(tree.lastProcessedZxid));
+        }
+        return tree.lastProcessedZxid;
+    }
+
+    /** A disk that no longer holds what was written to it has failed, and only the boot gate can mend it. */
+    @Override
+    public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) throws IOException {
+        guarded(() -> {
+            if (super.restore(tree, sessions, listener) < history.position()) {
+                throw new IOException("The snapshot is missing");
+            }
+        });
+        return tree.lastProcessedZxid;
     }
 
     @Override
@@ -120,15 +136,15 @@ final class HistoryWriter extends FileTxnSnapLog {
         }
     }
 
-    /** Runs a step that writes to the disk. */
-    void write(Step step) throws IOException {
+    /** Runs a step on the disk, unless an earlier one has failed. */
+    void guarded(Step step) throws IOException {
         open.readLock().lock();
         try {
             if (closed || failure.isDone()) {
                 throw new IOException("This ZooKeeper server is stopping");
             }
             step.run();
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             failure.complete(e);
             throw e;
         } finally {

@@ -57,7 +57,8 @@ record Image(long position, DataTree tree, Map<Long, Integer> sessions) {
         return new Image(0, new DataTree(), new ConcurrentHashMap<>());
     }
 
-    private Image replay(FileTxnSnapLog files) {
+    /** Applies the logged writes that follow this image without a gap. The result takes over its tree. */
+    Image replay(FileTxnSnapLog files) {
         long reached = position;
         try (TxnLog.TxnIterator log = files.readTxnLog(reached + 1)) {
             while (log.getHeader() != null && log.getHeader().getZxid() == reached + 1) {

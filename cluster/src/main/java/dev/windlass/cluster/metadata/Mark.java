@@ -16,18 +16,24 @@ final class Mark {
     private @Nullable Path file;
     private volatile long value;
 
-    /** Reads the mark, which is 0 if it has never been set. */
-    Mark(Path directory, String name) throws IOException {
+    Mark(Path directory, String name) {
         this.directory = directory;
         this.prefix = name + ".";
+    }
+
+    /** Reads the mark, which is 0 if it is missing. It comes before any other call. */
+    synchronized void load() throws IOException {
+        file = null;
+        long found = 0;
         Pattern names = Pattern.compile(Pattern.quote(prefix) + "[0-7][0-9a-f]{15}");
         for (Path entry : DurableFiles.list(directory)) {
             String entryName = entry.getFileName().toString();
             if (names.matcher(entryName).matches()) {
                 file = entry;
-                value = Long.parseLong(entryName.substring(prefix.length()), 16);
+                found = Long.parseLong(entryName.substring(prefix.length()), 16);
             }
         }
+        value = found;
     }
 
     long get() {

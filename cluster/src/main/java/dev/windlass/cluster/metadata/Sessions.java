@@ -4,11 +4,12 @@ import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -39,7 +40,7 @@ final class Sessions implements AutoCloseable {
 
     private final Set<Session> unclosed = new HashSet<>();
     private final Map<Integer, Session> openingByVoter = new HashMap<>();
-    private final List<Waiter> waiters = new ArrayList<>();
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
     private @Nullable Session current;
     private int nextVoter;
     private boolean searching;
@@ -74,8 +75,9 @@ final class Sessions implements AutoCloseable {
         waiters.removeIf(waiter -> waiter.request.isDone());
         Session session = usableSession();
         if (session != null) {
-            waiters.forEach(waiter -> waiter.action.accept(session));
-            waiters.clear();
+            while (!waiters.isEmpty()) {
+                waiters.remove().action.accept(session);
+            }
         } else if (!waiters.isEmpty() && !searching) {
             searching = true;
             tryNextVoter();

@@ -92,7 +92,7 @@ public final class Voter implements AutoCloseable {
     private void supervise() {
         try {
             while (true) {
-                LOG.error("Node {} stops voting until its disk takes writes again: {}", config.id(), awaitFailure());
+                LOG.error("Node {} stops voting, because its disk has failed: {}", config.id(), awaitFailure());
                 stopServer();
                 Thread.sleep(RETRY_INTERVAL);
                 startServer(history.load());

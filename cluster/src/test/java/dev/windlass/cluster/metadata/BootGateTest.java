@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -105,10 +106,27 @@ class BootGateTest {
             int follower = (voters.leader() + 1) % 3;
             counter.advance(voters.client(follower), 3);
             voters.stop(follower);
-            new History(voters.disk(follower)).promise(7);
+            History history = new History(voters.disk(follower));
+            history.load();
+            history.promise(7);
             voters.start(follower);
             voters.awaitServing(follower);
             counter.advance(voters.client(follower), 1);
+        }
+    }
+
+    @Test
+    void aDiskThatIsWipedUnderARunningVoterIsFilledAgain() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.start(voters.all());
+            voters.awaitServing(voters.all());
+            counter.advance(voters.client(1), 3);
+            Files.move(voters.disk(0), root.resolve("lost"));
+            counter.advance(voters.client(1), 3);
+            Voters.await("a new history", () -> Files.exists(voters.disk(0)));
+            voters.awaitServing(0);
+            voters.stop(2);
+            counter.advance(voters.client(0), 1);
         }
     }
 
