@@ -1,0 +1,58 @@
+package dev.windlass.engine.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Shape;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AssignmentTest {
+    private static final Plan NONE = Plan.none(new Shape(40, 1_000, 1, List.of()));
+
+    @Test
+    void aDeadNodesPartitionsGoToAllSurvivorsAndNoOthersMove() {
+        Plan five = Assignment.next(NONE, members(0, 1, 2, 3, 4), -1, null);
+        Plan four = Assignment.next(five, members(0, 1, 3, 4), 7, null);
+
+        assertThat(IntStream.range(0, 40)
+                        .filter(partition -> four.ownedSince()[partition] == 2)
+                        .toArray())
+                .isEqualTo(IntStream.range(0, 40)
+                        .filter(partition -> five.owners()[partition] == 2)
+                        .toArray());
+        assertThat(loads(four)).isEqualTo(Map.of(0, 10L, 1, 10L, 3, 10L, 4, 10L));
+    }
+
+    @Test
+    void aReturningNodeTakesOnlyItsShare() {
+        Plan four = Assignment.next(NONE, members(0, 1, 3, 4), -1, null);
+        Plan five = Assignment.next(four, members(0, 1, 2, 3, 4), 7, null);
+
+        assertThat(loads(five).values()).containsOnly(8L);
+        assertThat(Arrays.stream(five.ownedSince()).filter(epoch -> epoch == 2).count())
+                .isEqualTo(8);
+    }
+
+    @Test
+    void aRestartedNodeOwnsItsPartitionsAfresh() {
+        Plan before = Assignment.next(NONE, members(0), -1, null);
+        Plan after = Assignment.next(before, List.of(new Plan.Member(0, 99)), -1, null);
+
+        assertThat(after.ownedSince()).containsOnly(2);
+    }
+
+    private static List<Plan.Member> members(int... nodes) {
+        return Arrays.stream(nodes).mapToObj(node -> new Plan.Member(node, 1)).toList();
+    }
+
+    private static Map<Integer, Long> loads(Plan plan) {
+        return Arrays.stream(plan.owners())
+                .boxed()
+                .collect(Collectors.groupingBy(owner -> owner, Collectors.counting()));
+    }
+}
