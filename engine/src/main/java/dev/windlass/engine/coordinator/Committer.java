@@ -76,7 +76,8 @@ final class Committer {
                 .map(report -> report.loop().finished())
                 .filter(result -> result != null && result.after() == done.after())
                 .toList();
-        if (finished.size() < reports.size()) {
+        // With fewer partitions than members, only as many members run the batch.
+        if (finished.size() < Math.min(reports.size(), control.plan().shape().partitions())) {
             return control;
         }
         Control next = control;

@@ -53,7 +53,7 @@ public final class Exchange implements AutoCloseable {
         this.node = node;
         this.scope = scope;
         this.epoch = plan.epoch();
-        this.memberNodes = plan.memberNodes();
+        this.memberNodes = plan.ownerNodes();
         this.memberOfPartition = Arrays.stream(plan.owners())
                 .map(owner -> Arrays.binarySearch(memberNodes, owner))
                 .toArray();

@@ -2,6 +2,7 @@ package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.state.CarriedState;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ public record Plan(
         return new Plan(0, shape, List.of(), new int[0], new long[0], CarriedState.NO_WINDOW, null);
     }
 
-    public int[] memberNodes() {
-        return members.stream().mapToInt(Member::node).toArray();
+    /** Returns the members that run loops, in order. With fewer partitions than members, some have none to run. */
+    public int[] ownerNodes() {
+        return Arrays.stream(owners).distinct().sorted().toArray();
     }
 }

@@ -75,7 +75,7 @@ final class Attempt {
     }
 
     void direct(@Nullable Batch batch) {
-        directed = batch;
+        directed = partitions.isEmpty() ? null : batch;
         if (batch == null) {
             finished = null;
         }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Saves a window's loop between supersteps once it has run for long, and resumes it from there.
  *
  * <p>Any member may ask for a cut, on a barrier, and then all write theirs before the next superstep. Passing the next
- * barrier proves that all have, and the first member then has the coordinator record it. A member that writes a cut so
+ * barrier proves that all have, and the owner of partition 0 then has the coordinator record it. A member that writes a cut so
  * knows that the last but one is recorded, and keeps only these three.
  */
 final class Cutter {
@@ -73,7 +73,7 @@ final class Cutter {
 
     /** Does what is to be done once the loop has moved past a barrier. */
     void afterBarrier(Tally total) {
-        if (unrecorded != null && plan.members().getFirst().node() == node.id()) {
+        if (unrecorded != null && plan.owners()[0] == node.id()) {
             var request = new CoordinatorCalls.RecordCut(unrecorded);
             node.fibers().retry(() -> node.router().callCoordinator(request, Router.PATIENCE_MILLIS), _ -> {});
         }
