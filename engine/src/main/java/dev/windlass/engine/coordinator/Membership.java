@@ -77,7 +77,7 @@ final class Membership {
         boolean failing = survivors.size() < current.size();
         boolean admit = 2 * survivors.size() < able.size()
                 || (!failing && (lull || now - joinersWaitingSince > MAX_JOIN_WAIT_MILLIS));
-        return Optional.of(admit ? List.copyOf(able.values()) : survivors);
+        return Optional.of(admit ? List.copyOf(able.values()) : survivors).filter(members -> !members.isEmpty());
     }
 
     /** Notes that one plan has replaced another. */
