@@ -11,6 +11,9 @@ final class Lane {
     /** Large enough to make a parcel's overhead small, and small enough to be combined within the processor's cache. */
     private static final long PARCEL_BYTES = 32 << 10;
 
+    /** Even a spilled parcel costs some heap, so parcels of a few messages would make spilling pointless. */
+    private static final long MIN_PARCEL_BYTES = 1 << 10;
+
     private final Catalog catalog;
     private final int partitions;
     private final Mail mail;
@@ -23,7 +26,9 @@ final class Lane {
         this.catalog = catalog;
         this.partitions = partitions;
         this.mail = mail;
-        this.outboxBytes = Math.min(PARCEL_BYTES * partitions, Math.min(bufferBytes, Network.MAX_FRAME_BYTES) / 4);
+        this.outboxBytes = Math.min(
+                Math.clamp(bufferBytes / 4, MIN_PARCEL_BYTES * partitions, PARCEL_BYTES * partitions),
+                Network.MAX_FRAME_BYTES / 4);
         this.outboxes = new SortingOutbox[catalog.channels().size()];
         this.aggregates = catalog.identities();
     }
