@@ -1,0 +1,72 @@
+package dev.windlass.simulation.check;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The records that a client sends under one key, as often as it takes to get a verdict. */
+public final class Batch {
+    private final String key;
+    private final Rows records;
+    private final long createdAtMillis;
+    private final long watermarkAtCreation;
+    private int attempts;
+    private @Nullable Verdict verdict;
+
+    Batch(String key, Rows records, long createdAtMillis, long watermarkAtCreation) {
+        this.key = key;
+        this.records = records;
+        this.createdAtMillis = createdAtMillis;
+        this.watermarkAtCreation = watermarkAtCreation;
+    }
+
+    String key() {
+        return key;
+    }
+
+    Rows records() {
+        return records;
+    }
+
+    long createdAtMillis() {
+        return createdAtMillis;
+    }
+
+    long watermarkAtCreation() {
+        return watermarkAtCreation;
+    }
+
+    /** Returns the next attempt. Each has its own note, which shows if two attempts are both logged. */
+    Submission attempt(long fingerprint) {
+        Rows copy = new Rows(records.width());
+        copy.addRange(records, 0, records.size());
+        byte[] note = ByteBuffer.allocate(Integer.BYTES).putInt(attempts++).array();
+        return new Submission(key, fingerprint, copy, note);
+    }
+
+    boolean isDecided() {
+        return verdict != null;
+    }
+
+    Verdict verdict() {
+        if (verdict == null) {
+            throw new IllegalStateException(key + " has no verdict yet");
+        }
+        return verdict;
+    }
+
+    void decide(Verdict answer) {
+        verdict = verdict == null ? answer : verdict;
+        Invariant.ONE_KEY_ONE_VERDICT.check(
+                describe(answer).equals(describe(verdict)),
+                () -> key + " got " + describe(verdict()) + ", then " + describe(answer));
+    }
+
+    static String describe(Verdict verdict) {
+        return "times from " + verdict.fromTime() + " until " + verdict.untilTime() + " with note "
+                + Arrays.toString(verdict.note());
+    }
+}

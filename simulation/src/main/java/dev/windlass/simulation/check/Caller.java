@@ -1,0 +1,77 @@
+package dev.windlass.simulation.check;
+
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineException;
+import dev.windlass.simulation.cluster.Cluster;
+import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.World;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/** Calls nodes as a real client does: it gives up on a silent node and tries another, while the first call lives on. */
+final class Caller {
+    private static final int PATIENCE_MILLIS = 3_000;
+    private static final int MAX_BACK_OFF_MILLIS = 400;
+
+    /** Longer than a call's few seconds and any pause of its node together. */
+    private static final long MAX_CALL_MICROS = 45_000_000;
+
+    private final Cluster cluster;
+    private final World world;
+    private String lastRefusal = "none";
+
+    Caller(Cluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+    }
+
+    /** Runs a call on a thread of the node's process, and returns its answer if one comes in time. */
+    <T> Optional<T> ask(int node, String name, Function<Engine, T> call) {
+        NodeProcess process = cluster.process(node);
+        if (!process.isAlive()) {
+            return Optional.empty();
+        }
+        Engine engine = cluster.engine(node);
+        CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
+        process.start(() -> {
+            process.after(
+                    MAX_CALL_MICROS,
+                    () -> Invariant.CALLS_END.check(answer.isDone(), () -> name + " hangs on node " + node));
+            try {
+                answer.complete(Optional.ofNullable(call.apply(engine)));
+            } catch (EngineException e) {
+                lastRefusal = name + " on node " + node + ": " + e.getMessage();
+                Invariant.CALLS_END.check(isTemporary(e), () -> e.reason() + " from " + lastRefusal);
+                answer.complete(Optional.empty());
+            }
+        });
+        return world.await(answer, PATIENCE_MILLIS) ? answer.join() : Optional.empty();
+    }
+
+    private static boolean isTemporary(EngineException refusal) {
+        return refusal.reason() == EngineException.Reason.UNAVAILABLE
+                || refusal.reason() == EngineException.Reason.OVERLOADED;
+    }
+
+    /** Tries random nodes until one answers. */
+    <T> T insist(IntFunction<Optional<T>> attempt) {
+        while (true) {
+            Optional<T> answer = attempt.apply(cluster.anyNode());
+            if (answer.isPresent()) {
+                return answer.get();
+            }
+            world.sleep(world.random().nextInt(1, MAX_BACK_OFF_MILLIS));
+        }
+    }
+
+    /** Runs {@code work} on a thread of its own, and fails the run unless it ends in time. */
+    void within(long limitMillis, String goal, Runnable work, Supplier<String> diagnosis) {
+        Invariant.MAKES_PROGRESS.check(
+                world.await(world.fork(work), limitMillis),
+                () -> "Could not " + goal + " in " + limitMillis + " ms. Last refusal: " + lastRefusal + ". "
+                        + diagnosis.get());
+    }
+}

@@ -1,0 +1,113 @@
+package dev.windlass.simulation.check;
+
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.simulation.cluster.Cluster;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Everyone who uses one cluster. They share what they have been told, so that it can be checked as one history. */
+public final class Clients {
+    /** How long a cluster that is able to make progress may take to do so. */
+    private static final long PROGRESS_MILLIS = 60_000;
+
+    private final EngineSettings settings;
+    private final Caller caller;
+    private final Watermark watermark;
+    private final Audit audit;
+    private final Writer writer;
+    private final Reader reader;
+
+    public Clients(Cluster cluster) {
+        this.settings = cluster.settings();
+        this.caller = new Caller(cluster);
+        this.watermark = new Watermark(cluster.world(), settings);
+        this.audit = new Audit(settings, cluster.workload());
+        this.writer = new Writer(cluster, caller, watermark, audit);
+        this.reader = new Reader(cluster, caller, watermark, audit);
+    }
+
+    public Writer writer() {
+        return writer;
+    }
+
+    public Reader reader() {
+        return reader;
+    }
+
+    public Watermark watermark() {
+        return watermark;
+    }
+
+    public int batches() {
+        return audit.batches().size();
+    }
+
+    public int reads() {
+        return audit.readings();
+    }
+
+    /** Returns the status from any node that answers. */
+    public ClusterStatus status() {
+        return caller.insist(reader::status);
+    }
+
+    /** Runs work that needs the cluster to make progress, and fails the run if it does not. */
+    public void expect(String goal, Runnable work) {
+        caller.within(PROGRESS_MILLIS, goal, work, this::everyStatus);
+    }
+
+    /** Closes a window if the clock is manual, and waits until it is published. */
+    public void publish(long window) {
+        expect("publish window " + window, () -> {
+            if (!watermark.mayFollowWallClock()) {
+                writer.advanceWatermark(settings.startOf(window + 1));
+            }
+            insist(node -> reader.latest(node).orElse(Reader.NONE) >= window);
+        });
+    }
+
+    /** Waits until every node is up, ready and answering. */
+    public void awaitHealth() {
+        expect(
+                "get every node to report full health",
+                () -> IntStream.range(0, settings.nodes()).forEach(node -> insist(_ -> isHealthy(node))));
+    }
+
+    private boolean isHealthy(int node) {
+        return reader.status(node)
+                .filter(status -> status.ready() && status.fullyReplicated())
+                .isPresent();
+    }
+
+    /** Publishes all accepted input, reads the last few windows that have any, and checks every read of the run. */
+    public void verify(int lastWindows) {
+        var windows = audit.acceptedInput().descendingKeySet();
+        publish(windows.isEmpty() ? 0 : windows.first());
+        windows.stream().limit(lastWindows).forEach(this::readWhole);
+        readWhole(reader.shown());
+        audit.verify();
+    }
+
+    /** Reads a window's results, summary and input. */
+    public void readWhole(long window) {
+        expect("read window " + window, () -> {
+            insist(node -> reader.results(node, window));
+            insist(node -> reader.summary(node, window));
+            insist(node -> reader.input(node, window));
+        });
+    }
+
+    private void insist(IntPredicate attempt) {
+        caller.insist(node -> Optional.of(node).filter(attempt::test));
+    }
+
+    private String everyStatus() {
+        return IntStream.range(0, settings.nodes())
+                .mapToObj(node -> "\n  Node " + node + ": "
+                        + reader.status(node).map(ClusterStatus::toString).orElse("no answer"))
+                .collect(Collectors.joining());
+    }
+}

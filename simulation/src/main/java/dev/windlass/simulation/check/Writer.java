@@ -1,0 +1,125 @@
+package dev.windlass.simulation.check;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Verdict;
+import dev.windlass.simulation.cluster.Cluster;
+import dev.windlass.simulation.world.World;
+import java.util.Optional;
+
+/** The calls that change a cluster, each checked as its answer arrives. They retry on any node until they have one. */
+public final class Writer {
+    /** How long a node may take to notice that it is cut off. */
+    private static final long NOTICE_MILLIS = 5_000;
+
+    private static final long FINGERPRINT = 1;
+    private static final long OTHER_FINGERPRINT = 2;
+
+    private final Cluster cluster;
+    private final World world;
+    private final EngineSettings settings;
+    private final Caller caller;
+    private final Watermark watermark;
+    private final Audit audit;
+
+    Writer(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.settings = cluster.settings();
+        this.caller = caller;
+        this.watermark = watermark;
+        this.audit = audit;
+    }
+
+    /** Sends one random record for each time, under a new key. */
+    public Verdict submitAt(long... times) {
+        Rows records = new Rows(cluster.plan().inputWidth());
+        for (long time : times) {
+            cluster.workload().addRecord(records, time, world.random());
+        }
+        return submit(records);
+    }
+
+    /** Sends records under a new key. */
+    public Verdict submit(Rows records) {
+        Batch batch = new Batch("key-" + audit.batches().size(), records, world.millis(), watermark.confirmed());
+        audit.batches().add(batch);
+        return caller.insist(node -> attempt(node, batch));
+    }
+
+    /** Sends any earlier batch once more, or tries its key with another body. */
+    public void repeatAny() {
+        if (!audit.batches().isEmpty()) {
+            Batch batch = world.pick(audit.batches());
+            if (batch.isDecided() && world.chance(0.2)) {
+                caller.ask(cluster.anyNode(), "submit", engine -> reuseKey(engine, batch));
+            } else {
+                attempt(cluster.anyNode(), batch);
+            }
+        }
+    }
+
+    private Optional<Verdict> attempt(int node, Batch batch) {
+        return caller.ask(node, "submit " + batch.key(), engine -> {
+            Verdict verdict = engine.submit(batch.attempt(FINGERPRINT));
+            world.log("client: " + batch.key() + " accepts " + Batch.describe(verdict));
+            check(node, batch, verdict);
+            return verdict;
+        });
+    }
+
+    private void check(int node, Batch batch, Verdict verdict) {
+        batch.decide(verdict);
+        Invariant.MINORITY_DOES_NOT_ACKNOWLEDGE.check(
+                !cluster.site().topology().inMinoritySince(node, batch.createdAtMillis() - NOTICE_MILLIS),
+                () -> "Node " + node + " acknowledged " + batch.key());
+        Invariant.NOTHING_CLOSES_EARLY.check(
+                verdict.fromTime() <= watermark.atMost(),
+                () -> batch.key() + " got " + Batch.describe(verdict) + " at watermark " + watermark.atMost());
+        long firstOpen = settings.windowOf(batch.watermarkAtCreation());
+        Invariant.VERDICTS_FOLLOW_THE_WATERMARK.check(
+                verdict.fromTime() >= settings.startOf(firstOpen)
+                        && verdict.untilTime() >= settings.startOf(firstOpen + settings.futureWindows() + 1),
+                () -> batch.key() + " got " + Batch.describe(verdict) + " after a call had moved the watermark to "
+                        + batch.watermarkAtCreation());
+    }
+
+    private static boolean reuseKey(Engine engine, Batch batch) {
+        try {
+            engine.submit(batch.attempt(OTHER_FINGERPRINT));
+        } catch (EngineException e) {
+            if (e.reason() == EngineException.Reason.KEY_REUSED) {
+                return true;
+            }
+            throw e;
+        }
+        throw Invariant.ONE_KEY_ONE_VERDICT.brokenBy(batch.key() + " was taken for another request");
+    }
+
+    public void advanceWatermark(long time) {
+        watermark.request(time);
+        caller.insist(node -> caller.ask(node, "advanceWatermark", engine -> {
+            try {
+                engine.advanceWatermark(time);
+                world.log("client: the watermark is at " + time);
+                watermark.confirm(time);
+            } catch (EngineException e) {
+                // A call that was stuck in a paused node may run after the switch to the wall clock.
+                if (e.reason() != EngineException.Reason.WRONG_CLOCK || !watermark.mayFollowWallClock()) {
+                    throw e;
+                }
+            }
+            return true;
+        }));
+    }
+
+    public void useWallClock() {
+        watermark.requestWallClock();
+        caller.insist(node -> caller.ask(node, "useWallClock", engine -> {
+            engine.useWallClock();
+            return true;
+        }));
+    }
+}

@@ -1,0 +1,87 @@
+package dev.windlass.simulation.cluster;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Node;
+import dev.windlass.engine.Tuning;
+import dev.windlass.simulation.platform.SimScratch;
+import dev.windlass.simulation.platform.Site;
+import dev.windlass.simulation.workload.Workload;
+import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.World;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The nodes of one cluster, all started. */
+public final class Cluster {
+    private final Site site;
+    private final EngineSettings settings;
+    private final Tuning tuning;
+    private final Workload workload;
+    private final JobPlan plan;
+    private final Engine[] engines;
+    private final SimScratch[] scratches;
+
+    /** Starts a cluster that runs {@code plan}, which is the workload's own or one that behaves like it. */
+    public Cluster(World world, EngineSettings settings, Tuning tuning, Workload workload, JobPlan plan) {
+        this.site = new Site(world, settings.nodes());
+        this.settings = settings;
+        this.tuning = tuning;
+        this.workload = workload;
+        this.plan = plan;
+        this.engines = new Engine[settings.nodes()];
+        this.scratches = new SimScratch[settings.nodes()];
+        nodes().forEach(this::start);
+    }
+
+    /** Starts a node, unless it is alive. */
+    public void start(int node) {
+        if (!process(node).isAlive()) {
+            NodeProcess process = site.topology().machine(node).boot();
+            scratches[node] = new SimScratch(site.meter(), process);
+            engines[node] = Node.start(node, settings, tuning, plan, site.platformFor(process, scratches[node]));
+        }
+    }
+
+    public NodeProcess process(int node) {
+        return site.topology().machine(node).process();
+    }
+
+    /** Returns the engine of a node's latest process. Only that process's threads may call it. */
+    public Engine engine(int node) {
+        return engines[node];
+    }
+
+    public long scratchBytes() {
+        return nodes().stream().mapToLong(node -> scratches[node].bytesInUse()).sum();
+    }
+
+    public List<Integer> nodes() {
+        return IntStream.range(0, settings.nodes()).boxed().toList();
+    }
+
+    public int anyNode() {
+        return world().random().nextInt(settings.nodes());
+    }
+
+    public World world() {
+        return site.world();
+    }
+
+    public Site site() {
+        return site;
+    }
+
+    public EngineSettings settings() {
+        return settings;
+    }
+
+    public Workload workload() {
+        return workload;
+    }
+
+    public JobPlan plan() {
+        return plan;
+    }
+}

@@ -1,0 +1,2 @@
+/** Real engine nodes on simulated machines. */
+package dev.windlass.simulation.cluster;

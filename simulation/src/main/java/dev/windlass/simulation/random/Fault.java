@@ -1,0 +1,23 @@
+package dev.windlass.simulation.random;
+
+/** The kinds of fault that the {@link Nemesis} inflicts. */
+enum Fault {
+    KILL,
+    KILL_ALL,
+    PAUSE,
+    /** A node is killed, paused or cut off over and over. */
+    FLAP,
+    ISOLATE,
+    /** The nodes are split into two sides. */
+    PARTITION,
+    /** One node is not heard, or does not hear. */
+    ONE_WAY_CUT,
+    BROKEN_LINK,
+    SLOW_NODE,
+    CLOCK_JUMP,
+    FULL_DISK,
+    /** The store seals ledgers under their writers. */
+    SEAL_LEDGERS,
+    /** Frames are lost and delayed, and calls on the stores fail with unknown outcome. */
+    BAD_WEATHER
+}

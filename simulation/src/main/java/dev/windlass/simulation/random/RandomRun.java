@@ -1,0 +1,81 @@
+package dev.windlass.simulation.random;
+
+import dev.windlass.simulation.check.Clients;
+import dev.windlass.simulation.cluster.Cluster;
+import dev.windlass.simulation.world.World;
+
+/** One seed's run: traffic under faults, then progress without them, then a check of everything that was answered. */
+public final class RandomRun {
+    private static final int FAULTY_MILLIS = 25_000;
+    private static final int CALM_MILLIS = 3_000;
+    private static final int WINDOWS_READ_AT_THE_END = 4;
+
+    /** The smallest cluster that must keep working through any one failure. */
+    private static final int RESILIENT_NODES = 5;
+
+    /** How much a run did. */
+    public record Totals(long faults, long batches, long reads, long simulatedMillis) {
+        public static final Totals ZERO = new Totals(0, 0, 0, 0);
+
+        public Totals plus(Totals other) {
+            return new Totals(
+                    faults + other.faults,
+                    batches + other.batches,
+                    reads + other.reads,
+                    simulatedMillis + other.simulatedMillis);
+        }
+    }
+
+    private final World world;
+    private Totals totals = Totals.ZERO;
+
+    public RandomRun(World world) {
+        this.world = world;
+    }
+
+    /** Runs to the end, or throws {@link dev.windlass.simulation.world.SimulationFailure}. */
+    public Totals run() {
+        world.run(this::script);
+        return totals;
+    }
+
+    private void script() {
+        Setup setup = Setup.draw(world);
+        world.logFault(setup.toString());
+        Cluster cluster = new Cluster(
+                world,
+                setup.settings(),
+                setup.tuning(),
+                setup.workload(),
+                setup.workload().plan());
+        Clients clients = new Clients(cluster);
+        Nemesis nemesis = new Nemesis(cluster, clients);
+        Traffic traffic = new Traffic(cluster, clients);
+
+        traffic.start();
+        world.start(nemesis::run);
+        world.sleep(FAULTY_MILLIS);
+        nemesis.stop();
+        boolean staysBroken = setup.settings().nodes() >= RESILIENT_NODES && world.chance(0.5);
+        if (staysBroken) {
+            nemesis.leaveOneFault();
+        }
+        world.sleep(CALM_MILLIS);
+        traffic.stop();
+
+        clients.expect("get a new record accepted", () -> submitUntilAccepted(clients));
+        if (!staysBroken) {
+            clients.awaitHealth();
+        }
+        clients.verify(WINDOWS_READ_AT_THE_END);
+        totals = new Totals(nemesis.faults(), clients.batches(), clients.reads(), world.millis());
+    }
+
+    private void submitUntilAccepted(Clients clients) {
+        long time = clients.watermark().now();
+        while (!clients.writer().submitAt(time).accepts(time)) {
+            world.sleep(100);
+            time = clients.watermark().now();
+        }
+    }
+}

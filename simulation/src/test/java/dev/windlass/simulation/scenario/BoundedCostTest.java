@@ -1,0 +1,68 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.simulation.platform.Site;
+import dev.windlass.simulation.workload.Sums;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** What a cluster stores, and what a restart reads, follow its state and its retention, and not its age. */
+class BoundedCostTest {
+    private static final int WINDOWS_PER_PERIOD = 1_000;
+    private static final int WINDOWS_BETWEEN_RESTARTS = 170;
+
+    private final Scenario s = new Scenario(1);
+
+    @Test
+    void everyCostLevelsOffOver5000Windows() {
+        s.nodes = 3;
+        s.partitions = 3;
+        s.keptWindows = 100;
+        s.keyRetention = Duration.ofSeconds(20);
+        s.tuning = s.tuning.withSegmentBytes(8 << 10);
+        s.workload = new Sums(20, 1, 2, false);
+
+        s.run(() -> {
+            peakCostsOfPeriod(0);
+            Map<String, Long> early = peakCostsOfPeriod(1);
+            peakCostsOfPeriod(2);
+            peakCostsOfPeriod(3);
+            Map<String, Long> late = peakCostsOfPeriod(4);
+
+            early.forEach((cost, peak) -> assertThat(late.get(cost))
+                    .as("%s, from %s to %s", cost, early, late)
+                    .isLessThanOrEqualTo(peak + peak / 4));
+            s.clients.verify(100);
+        });
+    }
+
+    /** Compares peaks, because snapshots and rolled ledgers make every cost a sawtooth. */
+    private Map<String, Long> peakCostsOfPeriod(int period) {
+        Site site = s.cluster.site();
+        Map<String, Long> peaks = new TreeMap<>();
+        for (int window = period * WINDOWS_PER_PERIOD; window < (period + 1) * WINDOWS_PER_PERIOD; window++) {
+            s.submit(window, 10);
+            s.clients.publish(window);
+            peaks.merge("ledger bytes", site.ledgers().bytes(), Math::max);
+            peaks.merge("ledgers", (long) site.ledgers().count(), Math::max);
+            peaks.merge("metadata bytes", site.metadata().bytes(), Math::max);
+            peaks.merge("metadata keys", (long) site.metadata().keys(), Math::max);
+            peaks.merge("scratch bytes", s.cluster.scratchBytes(), Math::max);
+            if (window % WINDOWS_BETWEEN_RESTARTS == 0) {
+                peaks.merge("bytes read by a restart", bytesReadByARestart(window), Math::max);
+            }
+        }
+        return peaks;
+    }
+
+    private long bytesReadByARestart(long window) {
+        long before = s.cluster.site().ledgers().bytesRead();
+        s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
+        s.clients.awaitHealth();
+        s.clients.readWhole(window);
+        return s.cluster.site().ledgers().bytesRead() - before;
+    }
+}

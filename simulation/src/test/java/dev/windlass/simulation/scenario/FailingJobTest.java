@@ -1,0 +1,56 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A job that fails in one window stops there, loudly, and leaves the earlier windows readable. */
+class FailingJobTest {
+    private static final long BAD_WINDOW = 7;
+
+    private final Scenario s = new Scenario(1);
+    private boolean broken = true;
+
+    @Test
+    void aJobThatThrowsPublishesNothingUntilItIsMended() {
+        s.probe.superstep = (place, step) -> {
+            if (broken && place.window() == BAD_WINDOW && place.partition() == 3 && step.number() == 2) {
+                throw new IllegalStateException("Out of cheese");
+            }
+        };
+        s.run(() -> {
+            // Supersteps are counted over the whole job, and the keyBy before the loop takes two.
+            assertThatPublishingStops("Window 7", "superstep 4", "Out of cheese");
+
+            broken = false;
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 1_000));
+            s.clients.verify(3);
+        });
+    }
+
+    @Test
+    void aJobThatNeverConvergesPublishesNothing() {
+        s.maxSupersteps = 50;
+        s.probe.superstep = (place, step) -> {
+            if (place.window() == BAD_WINDOW) {
+                step.voteToContinue();
+            }
+        };
+        s.run(() -> assertThatPublishingStops("Window 7", "superstep 49", "limit is 50"));
+    }
+
+    private void assertThatPublishingStops(String... statusWords) {
+        s.submit(BAD_WINDOW - 1, 10);
+        s.submit(BAD_WINDOW, 10);
+        s.submit(BAD_WINDOW + 1, 10);
+        s.clients.publish(BAD_WINDOW - 1);
+        s.close(BAD_WINDOW + 1);
+        for (int node : s.cluster.nodes()) {
+            s.world.sleep(7_000);
+            assertThat(s.clients.reader().latest(node)).contains(BAD_WINDOW - 1);
+            assertThat(s.clients.reader().status(node).orElseThrow().blockedBy())
+                    .contains(statusWords);
+        }
+        s.clients.readWhole(BAD_WINDOW - 1);
+    }
+}

@@ -1,0 +1,108 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.world.NodeProcess;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each test repeats one run, with the kill one step later each time, until the run ends before the kill. */
+class KillAtEveryStepTest {
+    private static final int DOWN_MILLIS = 5_000;
+
+    enum Victim {
+        /** The node that is about to take the step. */
+        ACTOR,
+        /** The same, once the step is on its way. */
+        ACTOR_JUST_AFTER,
+        COORDINATOR,
+        EVERY_NODE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aKillAtEachSuperstepOfAMergeChangesNoResult(ComponentsJob job) {
+        assertThat(runsUntilNoKill(superstep -> mergeWithKillAt(job, superstep)))
+                .isGreaterThan(4);
+    }
+
+    private static boolean mergeWithKillAt(ComponentsJob job, int superstep) {
+        Scenario s = new Scenario(superstep);
+        s.workload = new Components(job, 100);
+        s.tuning = s.tuning.withCutEverySupersteps(3);
+        int[] stepsSeen = {0};
+        s.probe.superstep = (place, _) -> {
+            if (place.window() == 1 && place.partition() == 0 && stepsSeen[0]++ == superstep) {
+                s.crash(s.world.runningProcess(), DOWN_MILLIS);
+            }
+        };
+        s.run(() -> {
+            // Window 0 makes eight chains of five accounts, and window 1 joins them end to end.
+            Rows links = new Rows(LinkRows.WIDTH);
+            for (int account = 1; account < 40; account++) {
+                LinkRows.add(links, account - 1, account, account % 5 == 0 ? Scenario.WINDOW_MILLIS : 0);
+            }
+            s.clients.writer().submit(links);
+            s.clients.publish(0);
+            s.submit(2, 20);
+            s.clients.verify(3);
+        });
+        return stepsSeen[0] > superstep;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aKillAtEachStepOfACommitChangesNoResult(Victim victim) {
+        Set<Operation> interrupted = EnumSet.noneOf(Operation.class);
+
+        assertThat(runsUntilNoKill(step -> commitWithKillAt(victim, step, interrupted)))
+                .isGreaterThan(10);
+        assertThat(interrupted).contains(Operation.LEDGER_APPEND, Operation.CONTROL_FRAME, Operation.METADATA_WRITE);
+    }
+
+    /** The steps are all that any node does, from the last loop's first finish until a client sees the window. */
+    private static boolean commitWithKillAt(Victim victim, int step, Set<Operation> interrupted) {
+        Scenario s = new Scenario(1);
+        s.partitions = 5;
+        boolean[] committing = {false};
+        int[] stepsSeen = {0};
+        s.probe.finish = (place, _) -> committing[0] |= place.window() == 1 && place.stage() > Scenario.SUMS_LOOP;
+        s.run(() -> {
+            IntStream.range(0, 3).forEach(window -> s.submit(window, 20));
+            s.clients.publish(0);
+            int coordinator = s.clients.status().coordinator();
+            s.meter().set((operation, actor) -> {
+                if (committing[0] && s.clients.reader().shown() < 1 && stepsSeen[0]++ == step) {
+                    interrupted.add(operation);
+                    kill(s, victim, actor, s.cluster.process(coordinator));
+                }
+                return stepsSeen[0] > step;
+            });
+            s.clients.publish(1);
+            s.clients.verify(3);
+        });
+        return stepsSeen[0] > step;
+    }
+
+    private static void kill(Scenario s, Victim victim, NodeProcess actor, NodeProcess coordinator) {
+        switch (victim) {
+            case ACTOR -> s.crash(actor, DOWN_MILLIS);
+            case ACTOR_JUST_AFTER -> s.world.after(0, () -> s.crash(actor, DOWN_MILLIS));
+            case COORDINATOR -> s.crash(coordinator, DOWN_MILLIS);
+            case EVERY_NODE -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), DOWN_MILLIS));
+        }
+    }
+
+    private static long runsUntilNoKill(IntPredicate runKillsAtStep) {
+        return IntStream.iterate(0, runKillsAtStep, step -> step + 1).count();
+    }
+}
