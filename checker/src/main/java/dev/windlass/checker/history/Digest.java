@@ -4,6 +4,10 @@ import it.unimi.dsi.fastutil.HashCommon;
 
 /** Stands for an export: a count and a sum of row hashes, so that the order of rows is ignored and repeats are not. */
 public record Digest(long rows, long sum) {
+    public Digest plus(Digest other) {
+        return new Digest(rows + other.rows, sum + other.sum);
+    }
+
     public static long link(int src, int dst, long timeMs, String kind) {
         return hash(hash(hash(hash(Math.min(src, dst)) + Math.max(src, dst)) + timeMs) + kind.hashCode());
     }

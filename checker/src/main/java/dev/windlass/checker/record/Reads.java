@@ -2,6 +2,7 @@ package dev.windlass.checker.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Result;
@@ -56,8 +57,10 @@ final class Reads {
             case ACCOUNT -> account(at);
             case LOOKUP -> lookup(at);
             case LABELS -> labels(at);
-            case LINKS -> export(windowPath + "/links", reply -> new Answer(window, Replies.links(reply)));
-            case MERGES -> export(windowPath + "/merges", reply -> new Answer(window, Replies.merges(reply)));
+            case LINKS ->
+                export(windowPath + "/links", reply -> new Answer(window, new Result.Export(Replies.links(reply))));
+            case MERGES ->
+                export(windowPath + "/merges", reply -> new Answer(window, new Result.Export(Replies.merges(reply))));
             case MEMBERS -> members(at);
             case TOP -> top(at);
             case PATH -> path(at);
@@ -123,11 +126,22 @@ final class Reads {
                         asked, json.required("results").valueStream().toList()));
     }
 
+    /** Half the time in parts, each from any node, which together must be the whole. */
     private Question labels(String at) {
-        return export("/v1/labels?" + at, reply -> {
-            Result labels = Replies.labels(reply);
-            return new Answer(Long.valueOf(reply.header("Windlass-Window")), labels);
+        int parts = random.nextBoolean() ? 1 : random.nextInt(2, 6);
+        return export("/v1/labels?" + (parts == 1 ? "" : "part=0&of=" + parts + "&") + at, reply -> {
+            Digest digest = Replies.labels(reply);
+            Long window = Long.valueOf(reply.header("Windlass-Window"));
+            for (int part = 1; part < parts; part++) {
+                Request next = Request.get("/v1/labels?part=" + part + "&of=" + parts + "&window=" + window);
+                digest = digest.plus(continueWith(next.patiently(), Replies::labels));
+            }
+            return new Answer(window, new Result.Export(digest));
         });
+    }
+
+    private <T> T continueWith(Request request, Nodes.Parser<T> parser) throws IOException, InterruptedException {
+        return nodes.ask(nodes.any(), request, parser).orElseThrow(() -> new IOException("the read broke off"));
     }
 
     private Question top(String at) {
@@ -165,7 +179,7 @@ final class Reads {
                 }
                 Request next = Request.get(
                         path + "&cursor=" + escaped(page.required("next").stringValue()));
-                page = nodes.ask(nodes.any(), next, Reply::json).orElseThrow(() -> new IOException("no next page"));
+                page = continueWith(next, Reply::json);
             }
             var result = new Result.Members(
                     account,

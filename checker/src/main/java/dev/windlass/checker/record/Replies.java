@@ -68,14 +68,14 @@ final class Replies {
                 json.hasNonNull("kind") ? json.required("kind").stringValue() : "");
     }
 
-    static Result labels(Reply reply) throws IOException {
+    static Digest labels(Reply reply) throws IOException {
         return export(
                 reply,
                 List.of("account", "label"),
                 row -> Digest.labelled(Digest.member(Accounts.number(row.get(0))), Accounts.number(row.get(1))));
     }
 
-    static Result links(Reply reply) throws IOException {
+    static Digest links(Reply reply) throws IOException {
         return export(
                 reply,
                 List.of("src", "dst", "time", "kind"),
@@ -86,7 +86,7 @@ final class Replies {
                         row.get(3)));
     }
 
-    static Result merges(Reply reply) throws IOException {
+    static Digest merges(Reply reply) throws IOException {
         return export(
                 reply,
                 List.of("old_label", "label", "size"),
@@ -94,7 +94,7 @@ final class Replies {
                         Accounts.number(row.get(0)), Accounts.number(row.get(1)), Long.parseLong(row.get(2))));
     }
 
-    private static Result export(Reply reply, List<String> header, ToLongFunction<CSVRecord> hash) throws IOException {
+    private static Digest export(Reply reply, List<String> header, ToLongFunction<CSVRecord> hash) throws IOException {
         try (CSVParser csv = CSVParser.parse(reply.content(), UTF_8, CSVFormat.RFC4180)) {
             Iterator<CSVRecord> rows = csv.iterator();
             Reply.require(rows.hasNext() && rows.next().toList().equals(header), "the header is not " + header);
@@ -105,7 +105,7 @@ final class Replies {
                 Reply.require(row.size() == header.size(), "a row does not match the header");
                 sum += hash.applyAsLong(row);
             }
-            return new Result.Export(new Digest(count, sum));
+            return new Digest(count, sum);
         }
     }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
-import dev.windlass.checker.history.Result;
 import dev.windlass.checker.record.Nodes.Request;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,18 +31,18 @@ class NodesTest {
 
     @Test
     void aWholeExportIsAnAnswer() throws Exception {
-        Optional<Result> answer = export(PATIENT, exchange -> {
+        Optional<Digest> answer = export(PATIENT, exchange -> {
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(LABELS);
             exchange.close();
         });
-        assertThat(((Result.Export) answer.orElseThrow()).digest().rows()).isEqualTo(2);
+        assertThat(answer.orElseThrow().rows()).isEqualTo(2);
     }
 
     @ParameterizedTest
     @CsvSource({"true", "false"})
     void anExportThatBreaksOrHangsIsNoAnswer(boolean breaks) throws Exception {
-        Optional<Result> answer = export(Duration.ofSeconds(1), exchange -> {
+        Optional<Digest> answer = export(Duration.ofSeconds(1), exchange -> {
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(LABELS);
             exchange.getResponseBody().flush();
@@ -57,7 +57,7 @@ class NodesTest {
     @ParameterizedTest
     @CsvSource({"503,true,0", "429,true,0", "503,false,1", "500,true,1"})
     void onlyTheDocumentedRefusalsAreAllowed(int status, boolean retryAfter, int malformed) throws Exception {
-        Optional<Result> answer = export(PATIENT, exchange -> {
+        Optional<Digest> answer = export(PATIENT, exchange -> {
             exchange.getResponseHeaders().set("Content-Type", "application/problem+json");
             if (retryAfter) {
                 exchange.getResponseHeaders().set("Retry-After", "1");
@@ -70,7 +70,7 @@ class NodesTest {
         assertThat(history).hasSize(malformed);
     }
 
-    private Optional<Result> export(Duration timeout, HttpHandler node) throws IOException, InterruptedException {
+    private Optional<Digest> export(Duration timeout, HttpHandler node) throws IOException, InterruptedException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", node);
         server.start();
         URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
