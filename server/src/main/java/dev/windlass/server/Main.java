@@ -1,13 +1,25 @@
 package dev.windlass.server;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.components.ComponentsJob;
 import dev.windlass.server.files.ComponentsCommand;
+import dev.windlass.server.local.ClusterCommand;
+import dev.windlass.server.local.DemoCommand;
+import dev.windlass.server.node.NodeCommand;
+import dev.windlass.server.node.Retention;
 import dev.windlass.server.remote.ClockCommands;
 import dev.windlass.server.remote.IngestCommand;
 import dev.windlass.server.remote.ReadCommands;
 import dev.windlass.server.remote.StatusCommand;
 import dev.windlass.server.text.Durations;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,6 +38,9 @@ import picocli.CommandLine.TypeConversionException;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
             ComponentsCommand.class,
             IngestCommand.class,
             StatusCommand.class,
@@ -48,12 +63,17 @@ public final class Main {
         System.exit(commandLine().execute(arguments));
     }
 
-    /** Returns the parser for all commands. Any option may be a {@link Duration}. */
+    /** Returns the parser for all commands. */
     public static CommandLine commandLine() {
         return new CommandLine(new Main())
                 .registerConverter(Duration.class, converter(Durations::parse))
+                .registerConverter(ComponentsJob.class, converter(ComponentsJob::named))
+                .registerConverter(NodeAddress.class, converter(NodeCommand::parseAddress))
+                .registerConverter(Retention.class, converter(Retention::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                // A node may send System.err to its log. Why it could not start is still told to whoever started it.
+                .setErr(new PrintWriter(System.err, true, System.err.charset()))
                 .setParameterExceptionHandler(Main::reportUsage)
                 .setExecutionExceptionHandler(Main::reportFailure);
     }
@@ -76,10 +96,15 @@ public final class Main {
     }
 
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
-        if (!(failure instanceof CommandFailure)) {
-            throw failure;
-        }
-        command.getErr().println("windlass: " + failure.getMessage());
+        String message = switch (failure) {
+            // These have only the file's name for a message.
+            case AccessDeniedException e -> e.getFile() + ": permission denied";
+            case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+            case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
+            case CommandFailure _, IOException _ -> requireNonNullElse(failure.getMessage(), failure.toString());
+            default -> throw failure;
+        };
+        command.getErr().println("windlass: " + message);
         return CommandLine.ExitCode.SOFTWARE;
     }
 
@@ -88,7 +113,7 @@ public final class Main {
         @Override
         public String[] getVersion() {
             String version = Main.class.getPackage().getImplementationVersion();
-            return new String[] {"windlass " + Objects.requireNonNullElse(version, "(not packaged)")};
+            return new String[] {"windlass " + requireNonNullElse(version, "(not packaged)")};
         }
     }
 }

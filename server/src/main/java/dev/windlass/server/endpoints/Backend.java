@@ -58,6 +58,13 @@ public final class Backend {
         return started;
     }
 
+    /** Tells the engine of a batch that was refused before it got there, so that its window waits for the retry. */
+    void notePushBack() {
+        if (engine != null) {
+            engine().notePushBack();
+        }
+    }
+
     ClusterStatus status() {
         if (engine != null) {
             return engine().status();

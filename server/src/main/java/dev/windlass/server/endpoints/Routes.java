@@ -25,7 +25,7 @@ public final class Routes {
 
     public static List<Route> of(Backend backend) {
         long heapBytes = backend.settings().memoryBytes();
-        Lane writes = new Lane("batches of links", MAX_WRITES, heapBytes / 8);
+        Lane writes = new Lane("batches of links", MAX_WRITES, heapBytes / 8, backend::notePushBack);
         Lane reads = new Lane("reads", MAX_READS, heapBytes / 16);
         Lane controls = new Lane("status and clock calls", MAX_CONTROLS, CONTROL_BYTES);
         Lane waits = new Lane("calls that wait for windows", MAX_WAITS, 0);

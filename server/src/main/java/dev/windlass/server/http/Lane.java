@@ -10,11 +10,18 @@ public final class Lane {
     private final String kind;
     private final int maxRequests;
     private final long maxBytes;
+    private final Runnable onRefusal;
     private int requests;
     private long bytes;
 
     /** Creates a lane for a {@code kind} of requests, which is named in the plural. */
     public Lane(String kind, int maxRequests, long maxBytes) {
+        this(kind, maxRequests, maxBytes, () -> {});
+    }
+
+    /** Creates a lane that reports each refusal. {@code onRefusal} must not block. */
+    public Lane(String kind, int maxRequests, long maxBytes, Runnable onRefusal) {
+        this.onRefusal = onRefusal;
         this.kind = kind;
         this.maxRequests = maxRequests;
         this.maxBytes = maxBytes;
@@ -26,12 +33,15 @@ public final class Lane {
 
     synchronized Pass enter() {
         if (requests == maxRequests) {
-            throw new Problem(
-                    HttpStatus.TOO_MANY_REQUESTS_429,
-                    "This node is already serving its limit of %d %s".formatted(maxRequests, kind));
+            throw refusal("This node is already serving its limit of %d %s".formatted(maxRequests, kind));
         }
         requests++;
         return new Pass();
+    }
+
+    private Problem refusal(String detail) {
+        onRefusal.run();
+        return new Problem(HttpStatus.TOO_MANY_REQUESTS_429, detail);
     }
 
     /** One request's place in the lane. */
@@ -42,9 +52,7 @@ public final class Lane {
         void reserve(long moreBytes) {
             synchronized (Lane.this) {
                 if (bytes + moreBytes > maxBytes && bytes > heldBytes) {
-                    throw new Problem(
-                            HttpStatus.TOO_MANY_REQUESTS_429,
-                            "The %d MiB that this node keeps for %s are in use".formatted(maxBytes >> 20, kind));
+                    throw refusal("The %d MiB that this node keeps for %s are in use".formatted(maxBytes >> 20, kind));
                 }
                 bytes += moreBytes;
                 heldBytes += moreBytes;

@@ -138,6 +138,7 @@ class IngestTest extends ServedInMemory {
         for (int i = 0; i < 5; i++) {
             node.links("next", BINARY, large).problem(429, "64 MiB");
         }
+        assertThat(engine.pushBacks).hasValue(5);
         node.lookup(List.of(1)).text();
         node.get("/v1/status").text();
 

@@ -22,12 +22,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** The real loop in one JVM, on the manual clock, with hooks that let a test hold up or fail a call. */
 final class MemoryEngine implements Engine {
     volatile Runnable beforeSubmit = () -> {};
     volatile Runnable afterInput = () -> {};
+
+    final AtomicInteger pushBacks = new AtomicInteger();
 
     private record Logged(long fingerprint, Verdict verdict) {}
 
@@ -60,6 +63,11 @@ final class MemoryEngine implements Engine {
         input.subMap(firstOpen, end).forEach(runner::run);
         firstOpen = end;
         notifyAll();
+    }
+
+    @Override
+    public void notePushBack() {
+        pushBacks.incrementAndGet();
     }
 
     @Override

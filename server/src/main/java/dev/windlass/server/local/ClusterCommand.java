@@ -1,0 +1,74 @@
+package dev.windlass.server.local;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.node.NodeCommand;
+import dev.windlass.server.node.PidFile;
+import dev.windlass.server.node.Settings;
+import dev.windlass.server.node.SettingsOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a cluster on this machine until it is told to stop. */
+@Command(
+        name = "cluster",
+        description = {
+            "Runs a cluster on this machine, with one process for each node.",
+            "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values."
+        },
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init") // Picocli fills in the required option.
+public final class ClusterCommand implements Callable<Integer> {
+    /** The fewest that keep working through any one failure. */
+    private static final int DEFAULT_NODES = 5;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds the nodes' data and logs.")
+    private Path data;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to run. Fixed. Default: 5.")
+    private @Nullable Integer nodes;
+
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "Node I takes 10 ports from P + 10 I, and serves HTTP on the first. Default: 7400.")
+    private @Nullable Integer port;
+
+    @Mixin
+    private SettingsOptions options = new SettingsOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterDirectory directory = new ClusterDirectory(data);
+        DurableFiles.createDirectories(directory.root());
+        try (PidFile _ = PidFile.claim(directory.supervisorPidFile(), "The cluster in " + directory.root())) {
+            Optional<Settings> stored = directory.readSettings();
+            Settings settings = CommandFailure.onBadInput(() -> settings(stored));
+            int firstPort = port != null ? port : directory.readFirstPort().orElse(NodeCommand.DEFAULT_PORT);
+            LocalCluster cluster = new LocalCluster(directory, settings, firstPort);
+            cluster.stopAtExit(() -> {});
+            cluster.start();
+            System.err.printf(
+                    "windlass: %s %d node(s), listed in %s. Ctrl-C stops them.%n",
+                    stored.isPresent() ? "resuming" : "starting", settings.nodes(), directory.listing());
+            if (cluster.awaitReady()) {
+                System.out.println("Ready at " + cluster.urls().getFirst());
+            }
+            new CountDownLatch(1).await();
+        }
+        return 0;
+    }
+
+    private Settings settings(Optional<Settings> stored) {
+        return stored.map(old -> options.forResuming(old, Objects.requireNonNullElse(nodes, old.nodes())))
+                .orElseGet(() -> options.forNewCluster(Objects.requireNonNullElse(nodes, DEFAULT_NODES)));
+    }
+}

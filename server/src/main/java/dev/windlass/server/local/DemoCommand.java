@@ -1,0 +1,133 @@
+package dev.windlass.server.local;
+
+import dev.windlass.client.Batch;
+import dev.windlass.client.ClientOptions;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.client.Window;
+import dev.windlass.client.WindowReader;
+import dev.windlass.cluster.Port;
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.node.NodeCommand;
+import dev.windlass.server.node.Settings;
+import dev.windlass.traffic.Link;
+import dev.windlass.traffic.Traffic;
+import dev.windlass.traffic.TrafficWindow;
+import dev.windlass.traffic.Workload;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.LongBuffer;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Shows a small cluster at work on generated traffic, and leaves nothing behind. */
+@Command(
+        name = "demo",
+        description = "Runs a small cluster on generated payments traffic, and prints a line for each window.",
+        sortOptions = false)
+public final class DemoCommand implements Callable<Integer> {
+    private static final int NODES = 3;
+    private static final Duration WINDOW = Duration.ofSeconds(2);
+    private static final Duration GRACE = Duration.ofMillis(500);
+    private static final Duration MAX_LAG = Duration.ofMinutes(1);
+    private static final int BATCHES_PER_WINDOW = 10;
+    private static final int LINKS_PER_BATCH = 5_000;
+    private static final int MAX_WINDOWS = 1_800;
+    private static final int PORT_RANGES_TO_TRY = 100;
+
+    @Option(names = "--windows", paramLabel = "N", description = "How many windows of 2s to run. Default: 20.")
+    private int windows = 20;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Chooses the traffic. Default: 1.")
+    private long seed = 1;
+
+    @Option(names = "--port", paramLabel = "P", description = "The first of 30 ports. Default: free ones from 7400.")
+    private @Nullable Integer port;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (windows < 1 || windows > MAX_WINDOWS) {
+            throw new CommandFailure("--windows must be from 1 to " + MAX_WINDOWS);
+        }
+        ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-demo-"));
+        LocalCluster cluster =
+                new LocalCluster(directory, Settings.of(NODES, WINDOW, GRACE), port != null ? port : freePorts());
+        cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));
+        System.err.println("windlass: starting " + NODES + " nodes in " + directory.root());
+        cluster.start();
+        if (!cluster.awaitReady()) {
+            throw new CommandFailure("The cluster did not start");
+        }
+        URI url = cluster.urls().getFirst();
+        System.out.printf("Serving at %s. Try: curl '%s/v1/components?by=growth&limit=3'%n", url, url);
+
+        long firstWindow = System.currentTimeMillis() / WINDOW.toMillis() + 1;
+        try (WindlassClient client = new WindlassClient(cluster.urls(), ClientOptions.defaults())) {
+            Thread sender = Thread.ofPlatform().daemon().start(() -> sendAll(client, firstWindow));
+            for (long window = firstWindow; window < firstWindow + windows; window++) {
+                print(client.window(window, MAX_LAG));
+            }
+            sender.join();
+        } catch (WindlassException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+        }
+        return 0;
+    }
+
+    private void sendAll(WindlassClient client, long firstWindow) {
+        Traffic traffic = Workload.PAYMENTS.traffic(seed, windows, BATCHES_PER_WINDOW * LINKS_PER_BATCH);
+        try {
+            for (int batch = 0; batch < windows * BATCHES_PER_WINDOW; batch++) {
+                long time = firstWindow * WINDOW.toMillis() + batch * WINDOW.toMillis() / BATCHES_PER_WINDOW;
+                Thread.sleep(Math.max(0, time - System.currentTimeMillis()));
+                client.send(Batch.ofIntegers("demo-" + batch, triples(traffic, batch, time)));
+            }
+        } catch (WindlassException | InterruptedException e) {
+            System.err.println("windlass: the traffic has stopped: " + e.getMessage());
+        }
+    }
+
+    private static long[] triples(Traffic traffic, int batch, long time) {
+        TrafficWindow window = traffic.windows().get(batch / BATCHES_PER_WINDOW);
+        int first = batch % BATCHES_PER_WINDOW * LINKS_PER_BATCH;
+        LongBuffer triples = LongBuffer.allocate(3 * LINKS_PER_BATCH);
+        for (int i = first; i < first + LINKS_PER_BATCH; i++) {
+            long link = window.link(i);
+            triples.put(traffic.ids().id(Link.src(link)))
+                    .put(traffic.ids().id(Link.dst(link)))
+                    .put(time);
+        }
+        return triples.array();
+    }
+
+    private static void print(WindowReader reader) {
+        Window window = reader.summary();
+        long lagMillis = System.currentTimeMillis() - window.end() - GRACE.toMillis();
+        long largest = reader.top(WindowReader.Order.SIZE, 1, null).stream()
+                .mapToLong(WindowReader.Component::size)
+                .sum();
+        System.out.printf(
+                "window %d: %,d links, %,d accounts in %,d components (largest %,d), %d supersteps, lag %d ms%n",
+                window.window(),
+                window.links(),
+                window.accounts(),
+                window.components(),
+                largest,
+                window.supersteps(),
+                lagMillis);
+    }
+
+    private static int freePorts() {
+        return IntStream.range(0, PORT_RANGES_TO_TRY)
+                .map(range -> NodeCommand.DEFAULT_PORT + range * NODES * Port.PER_NODE)
+                .filter(first -> LocalCluster.findBusyPort(NODES, first).isEmpty())
+                .findFirst()
+                .orElseThrow(() -> new CommandFailure("No free ports were found: name some with --port"));
+    }
+}

@@ -1,0 +1,157 @@
+package dev.windlass.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.cluster.ClusterPlatform;
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.Port;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Node;
+import dev.windlass.engine.Tuning;
+import dev.windlass.engine.platform.Platform;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Routes;
+import dev.windlass.server.http.HttpServer;
+import dev.windlass.server.text.Numbers;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one node until its process is ended. A node is crash-only: stopping it is the same as killing it. */
+@Command(name = "node", description = "Runs one node of a cluster.", sortOptions = false)
+@SuppressWarnings("NullAway.Init") // Picocli fills in the required options.
+public final class NodeCommand implements Callable<Integer> {
+    public static final int DEFAULT_PORT = 7400;
+
+    /** The engine's control code runs on virtual threads, which must not all wait for one carrier on a small machine. */
+    private static final int MIN_CARRIERS = 4;
+
+    @Option(names = "--id", required = true, paramLabel = "N", description = "This node's place in --nodes, from 0.")
+    private int id;
+
+    @Option(
+            names = "--nodes",
+            required = true,
+            split = ",",
+            paramLabel = "HOST[:PORT]",
+            description = "All nodes, in the same order everywhere. Each takes 10 ports from PORT. Default PORT: 7400.")
+    private List<NodeAddress> nodes;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds all that this node stores.")
+    private Path data;
+
+    @Option(names = "--bind", paramLabel = "ADDRESS", description = "Where to listen. Default: 127.0.0.1.")
+    private String bind = "127.0.0.1";
+
+    @Option(
+            names = "--unprotected",
+            description = "Allows --bind beyond loopback. Whoever can reach the ports can read and change everything.")
+    private boolean unprotected;
+
+    @Option(
+            names = "--http-host",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Further names by which clients call this node, such as a load balancer's.")
+    private List<String> httpHosts = new ArrayList<>();
+
+    @Option(names = "--log", paramLabel = "FILE", description = "Appends the log to a file. Default: standard error.")
+    private @Nullable Path log;
+
+    @Option(names = "--pid-file", paramLabel = "FILE", description = "Writes the process id to a file, and locks it.")
+    private @Nullable Path pidFile;
+
+    @Mixin
+    private SettingsOptions options = new SettingsOptions();
+
+    /** Reads {@code host} or {@code host:port}. */
+    public static NodeAddress parseAddress(String text) {
+        String[] parts = text.strip().split(":", 2);
+        return new NodeAddress(
+                parts[0],
+                parts.length == 1 ? DEFAULT_PORT : Numbers.between(1, 65_535).apply(parts[1]));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeConfig config = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
+        Settings settings = CommandFailure.onBadInput(() -> options.forNewCluster(nodes.size()));
+        requireSafeAddress(config);
+        try (PidFile _ = pidFile == null ? null : PidFile.claim(pidFile, "Node " + id)) {
+            if (log != null) {
+                Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
+                System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
+            }
+            start(config, settings);
+            new CountDownLatch(1).await();
+        }
+        return 0;
+    }
+
+    private void start(NodeConfig config, Settings settings) throws IOException, InterruptedException {
+        VirtualThreadSchedulerMXBean carriers = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+        carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
+
+        EngineSettings engineSettings = settings.forEngine();
+        Backend backend = new Backend(config, engineSettings, settings.job());
+        serveHttp(config, backend);
+        Platform platform = ClusterPlatform.start(config).platform();
+        settings.requireCompatibleWith(SettingsRegister.firstSettings(platform.metadata(), settings));
+        JobPlan plan = JobPlan.of(settings.job(), Map.of());
+        backend.attach(Node.start(id, engineSettings, Tuning.defaults(), plan, platform));
+    }
+
+    private void serveHttp(NodeConfig config, Backend backend) {
+        List<String> hostNames = new ArrayList<>(httpHosts);
+        hostNames.add(config.self().host());
+        String address = bind + ":" + config.self().port(Port.HTTP);
+        try {
+            HttpServer.start(config.listenAddress(Port.HTTP), hostNames, Routes.of(backend));
+        } catch (IOException e) {
+            Throwable cause = e.getCause() == null ? e : e.getCause();
+            throw new CommandFailure("Cannot listen on " + address + ": " + cause.getMessage(), e);
+        }
+        LoggerFactory.getLogger(NodeCommand.class)
+                .info("Node {} of {} is starting, with HTTP on {}", id, nodes.size(), address);
+    }
+
+    private void requireSafeAddress(NodeConfig config) {
+        if (!isLoopback(bind) && !unprotected) {
+            throw new CommandFailure(
+                    "A node has no TLS or passwords: on " + bind + ", whoever can reach it can read and"
+                            + " change everything. If the network is private, add --unprotected.");
+        }
+        if (isLoopback(bind) && !isLoopback(config.self().host())) {
+            throw new CommandFailure("This node listens on loopback only, so its peers could not reach it at "
+                    + config.self().host() + ". Give that address to --bind.");
+        }
+    }
+
+    private static boolean isLoopback(String host) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException e) {
+            throw new CommandFailure("The host " + host + " is not known", e);
+        }
+    }
+}

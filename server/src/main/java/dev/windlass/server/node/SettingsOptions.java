@@ -1,0 +1,93 @@
+package dev.windlass.server.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.ClockMode;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options for {@link Settings}. A wrong value is an {@link IllegalArgumentException}. */
+public final class SettingsOptions {
+    private static final Duration DEFAULT_WINDOW = Duration.ofMinutes(1);
+    private static final Duration DEFAULT_GRACE = Duration.ofSeconds(5);
+
+    @Option(names = "--window", paramLabel = "DURATION", description = "Length of a window. Fixed. Default: 1m.")
+    private @Nullable Duration window;
+
+    @Option(
+            names = "--grace",
+            paramLabel = "DURATION",
+            description = "How long a window stays open after its end, on the wall clock. Default: 5s.")
+    private @Nullable Duration grace;
+
+    @Option(
+            names = "--clock",
+            paramLabel = "wall|manual",
+            description = "The clock that the cluster starts on. Fixed. Default: wall.")
+    private @Nullable ClockMode clock;
+
+    @Option(
+            names = "--job",
+            paramLabel = "contraction|propagation",
+            description = "How components are computed. Fixed. Default: contraction.")
+    private @Nullable ComponentsJob job;
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            description = "How many partitions hold the state. Fixed. Default: 8 for each node, fewer past 250 nodes.")
+    private @Nullable Integer partitions;
+
+    @Option(
+            names = "--future-windows",
+            paramLabel = "N",
+            description = "How many windows past the current one take links. Default: 8.")
+    private @Nullable Integer futureWindows;
+
+    @Option(
+            names = "--keep",
+            paramLabel = "N|DURATION",
+            description = "How many windows can be read, or for how long. Default: a day, and at least 1440.")
+    private @Nullable Retention keep;
+
+    @Option(
+            names = "--keep-links",
+            paramLabel = "N|DURATION",
+            description = "How many windows keep their raw links, or for how long. Default: as --keep.")
+    private @Nullable Retention keepLinks;
+
+    /** Returns these options, with the defaults for those that were left out. */
+    public Settings forNewCluster(int nodes) {
+        return checked(over(Settings.of(nodes, requireNonNullElse(window, DEFAULT_WINDOW), DEFAULT_GRACE), nodes));
+    }
+
+    /** Returns these options, with a cluster's stored settings for those that were left out. */
+    public Settings forResuming(Settings stored, int nodes) {
+        Settings settings = over(stored, nodes);
+        settings.requireCompatibleWith(stored);
+        return checked(settings);
+    }
+
+    private Settings over(Settings base, int nodes) {
+        long keptWindows = keep == null ? base.keptWindows() : keep.windows(base.window());
+        // Raw links follow the results, unless they have been set apart.
+        long keptLinkWindows = base.keptLinkWindows() == base.keptWindows() ? keptWindows : base.keptLinkWindows();
+        return new Settings(
+                nodes,
+                requireNonNullElse(partitions, base.partitions()),
+                requireNonNullElse(window, base.window()),
+                requireNonNullElse(grace, base.grace()),
+                requireNonNullElse(clock, base.clock()),
+                requireNonNullElse(job, base.job()),
+                requireNonNullElse(futureWindows, base.futureWindows()),
+                keptWindows,
+                keepLinks == null ? keptLinkWindows : keepLinks.windows(base.window()));
+    }
+
+    private static Settings checked(Settings settings) {
+        var _ = settings.forEngine();
+        return settings;
+    }
+}

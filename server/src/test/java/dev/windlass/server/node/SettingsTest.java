@@ -1,0 +1,68 @@
+package dev.windlass.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.Main;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SettingsTest {
+    private final Settings created = options(
+                    "--window 2s --clock manual --job propagation --partitions 7 --keep 1m --keep-links 3")
+            .forNewCluster(3);
+
+    @Test
+    void retentionIsACountOrADuration() {
+        assertThat(created.keptWindows()).isEqualTo(30);
+        assertThat(created.keptLinkWindows()).isEqualTo(3);
+        assertThat(options("--keep 100").forNewCluster(1).keptLinkWindows()).isEqualTo(100);
+        assertThat(options("--window 1s").forNewCluster(1).keptWindows()).isEqualTo(86_400);
+    }
+
+    @Test
+    void surviveBeingStoredAndBeingPassedToANode() {
+        assertThat(Settings.fromJson(created.toJson(), "here")).isEqualTo(created);
+        assertThat(options(String.join(" ", created.arguments())).forNewCluster(3))
+                .isEqualTo(created);
+    }
+
+    @Test
+    void resumingKeepsWhatIsLeftOut() {
+        assertThat(options("--window 2000ms").forResuming(created, 3)).isEqualTo(created);
+        assertThat(options("--grace 9s").forResuming(created, 3).grace()).isEqualTo(Duration.ofSeconds(9));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--window 3s", "--clock wall", "--partitions 8"})
+    void resumingRefusesAChangeToWhatIsFixed(String change) {
+        assertThatThrownBy(() -> options(change).forResuming(created, 3))
+                .isInstanceOf(CommandFailure.class)
+                .hasMessageContainingAll(change.split(" ", -1));
+    }
+
+    @Test
+    void refusesAnotherNumberOfNodes() {
+        assertThatThrownBy(() -> options("--window 2s").forResuming(created, 4)).hasMessageContaining("--nodes 3");
+    }
+
+    @Test
+    void refusesANewerOrDamagedFile() {
+        assertThatThrownBy(() -> Settings.fromJson("{\"version\":2}".getBytes(UTF_8), "here"))
+                .hasMessageContaining("newer");
+        for (String damaged : new String[] {"", "{\"vers", "{\"version\":1}", "{\"version\":1,\"settings\":{}}"}) {
+            assertThatThrownBy(() -> Settings.fromJson(damaged.getBytes(UTF_8), "here"))
+                    .hasMessageContaining("damaged");
+        }
+    }
+
+    private static SettingsOptions options(String arguments) {
+        var parsed = Main.commandLine().parseArgs(("cluster --data unused " + arguments).split(" ", -1));
+        return (SettingsOptions)
+                parsed.subcommand().commandSpec().mixins().get("options").userObject();
+    }
+}

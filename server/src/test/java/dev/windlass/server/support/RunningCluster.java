@@ -1,0 +1,108 @@
+package dev.windlass.server.support;
+
+import dev.windlass.cluster.Port;
+import dev.windlass.server.support.Caller.Answer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** Real node processes, started by {@code ./windlass cluster} with their data in {@code directory/data}. */
+public record RunningCluster(Launch launch, Path directory, int port) implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    /** Creates a cluster, and returns once it is ready. */
+    public static RunningCluster create(Path directory, int nodes, String... options) throws IOException {
+        int port = Launch.freePorts(nodes);
+        return start(directory, port, List.of("--nodes", nodes, "--port", port), List.of(options));
+    }
+
+    /** Starts a stopped cluster again, naming nothing but its directory. */
+    public RunningCluster resume() throws IOException {
+        return start(directory, port, List.of(), List.of());
+    }
+
+    public Caller node(int id) {
+        return new Caller(port + id * Port.PER_NODE);
+    }
+
+    /** Returns a node's entry in {@code cluster.json}. */
+    public JsonNode entry(int id) throws IOException {
+        return Caller.parse(Files.readString(directory.resolve("data/cluster.json")))
+                .get("nodes")
+                .get(id);
+    }
+
+    public ProcessHandle process(int id) throws IOException {
+        return ProcessHandle.of(entry(id).get("pid").asLong()).orElseThrow();
+    }
+
+    /** Calls a node until it gives an answer, as every client must. */
+    public Answer ask(int id, Function<Caller, Answer> call) {
+        Answer[] answer = new Answer[1];
+        await("an answer from node " + id, () -> {
+            try {
+                answer[0] = call.apply(node(id));
+                return answer[0].status() != 429 && answer[0].status() != 503;
+            } catch (UncheckedIOException _) {
+                return false;
+            }
+        });
+        return answer[0];
+    }
+
+    public Answer get(int id, String path) {
+        return ask(id, node -> node.get(path));
+    }
+
+    public JsonNode send(int id, String key, String csv) {
+        return ask(id, node -> node.csv(key, csv)).json();
+    }
+
+    /** Moves the watermark to a window's end, and returns that window once it is published. */
+    public JsonNode publish(long window) {
+        long length = get(0, "/v1/status").json().get("window_ms").asLong();
+        ask(0, node -> node.watermark((window + 1) * length)).text();
+        return get(0, "/v1/windows/" + window + "?wait=1m").json();
+    }
+
+    public static void await(String what, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+                throw new AssertionError("Gave up waiting for " + what);
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        launch.close();
+    }
+
+    private static RunningCluster start(Path directory, int port, List<?> shape, List<String> options)
+            throws IOException {
+        Launch launch = Launch.start(directory, "cluster", "--data", "data", shape, options);
+        try {
+            await(
+                    "the cluster",
+                    () -> launch.stdout().toFile().length() > 0
+                            || !launch.process().isAlive());
+            if (!launch.process().isAlive()) {
+                throw new AssertionError("The cluster ended");
+            }
+            return new RunningCluster(launch, directory, port);
+        } catch (AssertionError e) {
+            launch.close();
+            throw new AssertionError(e.getMessage() + ": " + Files.readString(launch.stderr()), e);
+        }
+    }
+}
