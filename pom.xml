@@ -18,6 +18,7 @@
     <module>simulation</module>
     <module>cluster</module>
     <module>client</module>
+    <module>kafka</module>
     <module>server</module>
     <module>bench</module>
     <module>checker</module>

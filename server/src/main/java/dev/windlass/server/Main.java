@@ -11,6 +11,7 @@ import dev.windlass.server.node.NodeCommand;
 import dev.windlass.server.node.Retention;
 import dev.windlass.server.remote.ClockCommands;
 import dev.windlass.server.remote.IngestCommand;
+import dev.windlass.server.remote.KafkaCommand;
 import dev.windlass.server.remote.ReadCommands;
 import dev.windlass.server.remote.StatusCommand;
 import dev.windlass.server.text.Durations;
@@ -43,6 +44,7 @@ import picocli.CommandLine.TypeConversionException;
             NodeCommand.class,
             ComponentsCommand.class,
             IngestCommand.class,
+            KafkaCommand.class,
             StatusCommand.class,
             ReadCommands.Summary.class,
             ReadCommands.Account.class,

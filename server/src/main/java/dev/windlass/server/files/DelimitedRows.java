@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows of separated values, with quotes as in RFC 4180. Spaces around a value are dropped unless they are quoted. */
 final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
+    /** What text copied from a chat or a README has round it. */
+    static final String CODE_FENCE = "```[a-z]*";
+
     private static final char[] SPACE = {' '};
     private static final int DATE_LENGTH = "2024-01-31".length();
 
@@ -68,7 +71,7 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
             if (spaceSeparated && from == to) {
                 return;
             }
-            if (comments && row.cells() == 0 && startsComment(chars, from, to)) {
+            if (comments && row.cells() == 0 && from < to && startsComment(chars, from, to)) {
                 row.markComment();
             } else if (spaceSeparated && continuesDate(chars, from, to)) {
                 row.extendCell(SPACE, 0, 1);
@@ -86,6 +89,9 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
 
     /** The library knows only a # in the first column. Here a mark needs a space after it, so that %41 stays an id. */
     private static boolean startsComment(char[] chars, int from, int to) {
+        if (chars[from] == '`') {
+            return new String(chars, from, to - from).matches(CODE_FENCE);
+        }
         int end = from;
         while (end < to && (chars[end] == '#' || chars[end] == '%' || chars[end] == '/')) {
             end++;

@@ -16,6 +16,7 @@ final class Doubts {
         REFORMATTED(
                 "-?[0-9]+\\.0+|-?[0-9](\\.[0-9]+)?(E\\+|e\\+)[0-9]+|[1-9][0-9]{0,2}([,\u00a0\u202f][0-9]{3})+",
                 "a number that a spreadsheet reformatted"),
+        WIDE("[\uff10-\uff19]+", "a number in full-width digits"),
         COMMENTED(".*\\s#\\s.*", "an id and a comment");
 
         private final Pattern pattern;

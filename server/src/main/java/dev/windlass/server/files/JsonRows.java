@@ -50,7 +50,7 @@ final class JsonRows implements RowSource {
         }
         row.begin(++line);
         object = object.strip();
-        if (object.startsWith("#") || object.startsWith("//")) {
+        if (isComment(object)) {
             row.markComment();
         } else if (!object.isEmpty()) {
             try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), object)) {
@@ -60,6 +60,12 @@ final class JsonRows implements RowSource {
             }
         }
         return row;
+    }
+
+    static boolean isComment(String line) {
+        return line.startsWith("#")
+                || line.startsWith("//")
+                || (line.startsWith("`") && line.matches(DelimitedRows.CODE_FENCE));
     }
 
     private void read(JsonParser parser) {

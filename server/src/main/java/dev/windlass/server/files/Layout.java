@@ -22,7 +22,7 @@ record Layout(@Nullable Separator separator, List<String> names, long lastLineAb
     static Layout detect(String start, FileOptions options) {
         String first = start.lines()
                 .map(String::strip)
-                .filter(line -> !line.isEmpty() && !line.startsWith("#") && !line.startsWith("//"))
+                .filter(line -> !line.isEmpty() && !JsonRows.isComment(line))
                 .findFirst()
                 .orElse("");
         if (options.separator == null && first.matches("\\[\\s*([{\\[].*)?|\\{")) {

@@ -43,6 +43,7 @@ class LinkFileTest {
                         "quotes and spaces",
                         CLEAN.replaceAll("[^,\n]+", "\"$0\"").replace(',', ' ')),
                 argumentSet("comments", "# it's \"ours\n% too\n" + CLEAN + "  # end\n// really\n"),
+                argumentSet("a code fence", "```csv\n" + CLEAN + "```\n"),
                 argumentSet("blank rows", "\n" + CLEAN.replace("\n", "\n  \n,,\n")),
                 argumentSet("a title", "Links of May, 2024\nExported,2024-06-01\n\n" + CLEAN),
                 argumentSet("a title and no header", "My links\n" + ROWS),

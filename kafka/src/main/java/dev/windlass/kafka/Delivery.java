@@ -1,0 +1,85 @@
+package dev.windlass.kafka;
+
+import dev.windlass.client.Batch;
+import dev.windlass.client.Link;
+import dev.windlass.client.Status;
+import dev.windlass.client.Verdict;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes one intended batch to its end: each record is accepted by the cluster or written as a dead letter. */
+record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) {
+    private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
+    private static final int KEY_REUSED = 422;
+
+    /** What a batch came to, and the bookmark after it. */
+    record Outcome(Bookmark next, long accepted, long rejected) {}
+
+    Outcome deliver(Feed feed) throws InterruptedException, ExecutionException {
+        Bookmark bookmark = feed.bookmark();
+        Bookmark.Intent intent = Objects.requireNonNull(bookmark.intent());
+        List<Link> links = new ArrayList<>();
+        List<ConsumerRecord<byte[], byte[]>> origins = new ArrayList<>();
+        List<Invalid> invalid = new ArrayList<>();
+        for (ConsumerRecord<byte[], byte[]> record : feed.recordsBefore(intent.endOffset())) {
+            try {
+                links.add(LinkRecords.parse(record));
+                origins.add(record);
+            } catch (IllegalArgumentException e) {
+                invalid.add(new Invalid(record, String.valueOf(e.getMessage())));
+            }
+        }
+        Verdict verdict = send(intent.key(), links);
+        // Only now, so that an outage of the cluster does not write the same letters at every attempt.
+        List<Future<?>> letters = new ArrayList<>();
+        invalid.forEach(each -> letters.add(deadLetters.write(each.record(), "invalid", each.detail())));
+        BitSet rejected = new BitSet();
+        for (Verdict.Rejection rejection : verdict.rejected()) {
+            rejected.set(rejection.index());
+            letters.add(deadLetters.write(origins.get(rejection.index()), rejection.reason(), rejection.explanation()));
+        }
+        for (Future<?> letter : letters) {
+            letter.get();
+        }
+        for (int i = 0; i < links.size(); i++) {
+            bookmark =
+                    rejected.get(i) ? bookmark : bookmark.accepting(links.get(i).time());
+        }
+        return new Outcome(bookmark.movedTo(intent.endOffset()), verdict.accepted(), letters.size());
+    }
+
+    private record Invalid(ConsumerRecord<byte[], byte[]> record, String detail) {}
+
+    private Verdict send(String key, List<Link> links) {
+        if (links.isEmpty()) {
+            return new Verdict(0, List.of());
+        }
+        Batch batch = Batch.of(key, links);
+        if (cluster.isOnManualClock()) {
+            // One partition may be far ahead of the watermark without being wrong, but not far ahead of the present.
+            long present = cluster.windowOf(System.currentTimeMillis());
+            batch = batch.acceptedUntil(cluster.startOf(present + cluster.futureWindows() + 1));
+        }
+        try {
+            return client.send(batch);
+        } catch (WindlassException e) {
+            if (e.status() != KEY_REUSED) {
+                throw e;
+            }
+            // The key is random, so the cluster has this very batch, from before Kafka dropped some of its records.
+            LOG.warn(
+                    "Batch {} was sent before compaction or retention changed it. Its dead letters may be missing",
+                    key);
+            return new Verdict(0, List.of());
+        }
+    }
+}

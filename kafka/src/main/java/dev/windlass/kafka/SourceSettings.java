@@ -1,0 +1,36 @@
+package dev.windlass.kafka;
+
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * What a {@link KafkaSource} reads, and how long it lets a window wait.
+ *
+ * @param kafka settings for Kafka's clients: at least {@code bootstrap.servers}
+ * @param grace how far out of order the links of one partition may be
+ * @param idleAfter how long a partition must have had nothing to read before it holds no window open
+ * @param maxHold how long a window waits for a lagging partition once another has passed it
+ * @param live whether a partition with nothing to read has reached the present, so that windows close without links
+ */
+public record SourceSettings(
+        Map<String, Object> kafka,
+        String topic,
+        String group,
+        String deadLetterTopic,
+        Duration grace,
+        Duration idleAfter,
+        Duration maxHold,
+        boolean live) {
+
+    public SourceSettings {
+        if (topic.equals(deadLetterTopic)) {
+            throw new IllegalArgumentException("The dead-letter topic must not be the topic that is read");
+        }
+    }
+
+    /** Leaves out Kafka's settings, which may hold a password. */
+    @Override
+    public String toString() {
+        return "SourceSettings[topic=" + topic + ", group=" + group + "]";
+    }
+}

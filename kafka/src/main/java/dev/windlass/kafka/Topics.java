@@ -1,0 +1,114 @@
+package dev.windlass.kafka;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Asks the brokers about the topic as a whole, including partitions that other members of the group read. */
+final class Topics implements AutoCloseable {
+    private static final int FIRST_ANSWER_MILLIS = 15_000;
+    private static final int END_OFFSET_MILLIS = 1_000;
+
+    private final Admin admin;
+    private final SourceSettings settings;
+
+    Topics(SourceSettings settings) {
+        this.settings = settings;
+        admin = Admin.create(settings.kafka());
+    }
+
+    /** Checks that the topic exists, and creates the dead-letter topic with the brokers' defaults if it does not. */
+    void prepare() throws InterruptedException {
+        try {
+            if (!exists(settings.topic())) {
+                throw new KafkaException("Kafka has no topic '" + settings.topic() + "'");
+            }
+            if (!exists(settings.deadLetterTopic())) {
+                admin.createTopics(
+                                List.of(new NewTopic(settings.deadLetterTopic(), Optional.empty(), Optional.empty())))
+                        .all()
+                        .get();
+            }
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof TopicExistsException)) {
+                throw new KafkaException(
+                        "Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e.getCause());
+            }
+        }
+    }
+
+    private boolean exists(String topic) throws InterruptedException, ExecutionException {
+        try {
+            admin.describeTopics(List.of(topic), new DescribeTopicsOptions().timeoutMs(FIRST_ANSWER_MILLIS))
+                    .allTopicNames()
+                    .get();
+            return true;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof UnknownTopicOrPartitionException) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /**
+     * Returns where every partition stands. The ends are read after the bookmarks, so a link that was written before one
+     * that is already in the cluster is never overlooked.
+     */
+    List<Watermark.Sighting> sightings(Consumer<?, ?> consumer) throws InterruptedException {
+        Set<TopicPartition> partitions = consumer.partitionsFor(settings.topic()).stream()
+                .map(info -> new TopicPartition(info.topic(), info.partition()))
+                .collect(Collectors.toSet());
+        Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(partitions);
+        // With the default isolation, a partition with a transaction still open has not caught up.
+        ListOffsetsResult ends = admin.listOffsets(
+                partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.latest())),
+                new ListOffsetsOptions().timeoutMs(END_OFFSET_MILLIS));
+        List<Watermark.Sighting> sightings = new ArrayList<>();
+        for (TopicPartition partition : partitions) {
+            OffsetAndMetadata commit = commits.get(partition);
+            Bookmark bookmark = commit == null ? Bookmark.at(0) : Bookmark.of(commit);
+            boolean caughtUp = bookmark.offset() >= endOf(ends.partitionResult(partition));
+            sightings.add(new Watermark.Sighting(partition.partition(), bookmark.offset(), bookmark.time(), caughtUp));
+        }
+        return sightings;
+    }
+
+    /** A partition that cannot be reached may hold anything. */
+    private static long endOf(KafkaFuture<ListOffsetsResult.ListOffsetsResultInfo> end) throws InterruptedException {
+        try {
+            return end.get().offset();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RetriableException) {
+                return Long.MAX_VALUE;
+            }
+            throw new KafkaException("Cannot read the topic's end offsets", e.getCause());
+        }
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+}

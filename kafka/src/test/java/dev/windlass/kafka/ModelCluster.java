@@ -1,0 +1,114 @@
+package dev.windlass.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The write side of a cluster on the manual clock, which can take a batch and then lose its own reply. */
+final class ModelCluster implements AutoCloseable {
+    static final long WINDOW_MILLIS = 1_000;
+
+    private static final JsonMapper JSON = JsonMapper.shared();
+
+    private record Decided(String body, Object verdict) {}
+
+    volatile BooleanSupplier losesReply = () -> false;
+
+    private final HttpServer server;
+    private final Map<String, Decided> decided = new HashMap<>();
+    private final List<String> accepted = new ArrayList<>();
+    private long firstOpenWindow;
+
+    ModelCluster() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", this::handle);
+        server.start();
+    }
+
+    URI url() {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    /** Returns the src of every accepted link, as often as it was counted. */
+    synchronized List<String> accepted() {
+        return List.copyOf(accepted);
+    }
+
+    synchronized long firstOpenWindow() {
+        return firstOpenWindow;
+    }
+
+    private synchronized void handle(HttpExchange exchange) throws IOException {
+        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        switch (exchange.getRequestURI().getPath()) {
+            case "/v1/links" -> {
+                long until = Long.parseLong(exchange.getRequestURI().getQuery().replace("until=", ""));
+                Decided first = decided.computeIfAbsent(
+                        exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+                        _ -> new Decided(body, decide(body, until)));
+                // A key with another body never gets an answer, so that the test fails.
+                reply(exchange, !first.body().equals(body) || losesReply.getAsBoolean() ? 503 : 200, first.verdict());
+            }
+            case "/v1/watermark" -> {
+                firstOpenWindow = Math.max(
+                        firstOpenWindow, JSON.readTree(body).get("time").asLong() / WINDOW_MILLIS);
+                reply(exchange, 200, Map.of());
+            }
+            default ->
+                reply(
+                        exchange,
+                        200,
+                        Map.of(
+                                "ready",
+                                true,
+                                "clock",
+                                "manual",
+                                "window_ms",
+                                WINDOW_MILLIS,
+                                "future_windows",
+                                8,
+                                "first_open_window",
+                                firstOpenWindow,
+                                "nodes",
+                                List.of()));
+        }
+    }
+
+    private Object decide(String body, long until) {
+        List<Object> rejected = new ArrayList<>();
+        List<JsonNode> links = body.lines().map(JSON::readTree).toList();
+        for (int index = 0; index < links.size(); index++) {
+            long time = links.get(index).get("time").asLong();
+            if (time < firstOpenWindow * WINDOW_MILLIS || time >= until) {
+                rejected.add(Map.of("index", index, "reason", time >= until ? "future" : "late"));
+            } else {
+                accepted.add(links.get(index).get("src").asString());
+            }
+        }
+        return Map.of("accepted", links.size() - rejected.size(), "rejected", rejected);
+    }
+
+    private static void reply(HttpExchange exchange, int status, Object value) throws IOException {
+        byte[] bytes = JSON.writeValueAsBytes(value);
+        exchange.sendResponseHeaders(status, bytes.length);
+        exchange.getResponseBody().write(bytes);
+        exchange.close();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+}

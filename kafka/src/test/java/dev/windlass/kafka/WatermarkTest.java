@@ -1,0 +1,94 @@
+package dev.windlass.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.client.Status;
+import dev.windlass.kafka.Watermark.Sighting;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
+
+/** Windows last 10 s, the grace is 1 s, a partition is idle after 5 s, and the longest hold is 60 s. */
+class WatermarkTest {
+    private static final Status CLUSTER = new Status(true, true, null, 0L, "", "manual", 10_000, 8, true, List.of());
+
+    private Watermark watermark = watermark(false);
+    private long nowSeconds = 1_000;
+
+    @Test
+    void followsTheSlowestPartitionLessTheGrace() {
+        assertThat(after(0, lagging(0, 20), lagging(1, 500))).isEqualTo(1);
+        assertThat(after(0, lagging(0, 21), lagging(1, 500))).isEqualTo(2);
+        assertThat(watermark.isFarAhead(500_000, CLUSTER)).isTrue();
+        assertThat(watermark.isFarAhead(21_000, CLUSTER)).isFalse();
+    }
+
+    @Test
+    void aPartitionStopsHoldingOnceItHasBeenIdle() {
+        assertThat(after(0, caughtUp(0, 5), lagging(1, 55))).isZero();
+        assertThat(after(4, caughtUp(0, 5), lagging(1, 55))).isZero();
+        assertThat(after(1, caughtUp(0, 5), lagging(1, 55))).isEqualTo(5);
+        assertThat(after(1, lagging(0, 5), lagging(1, 95))).isEqualTo(5);
+    }
+
+    @Test
+    void aLaggardIsLeftBehindOnceAndHoldsAgainWhenItHasCaughtUp() {
+        assertThat(after(500, lagging(0, 5), lagging(1, 55))).isZero();
+        assertThat(after(59, lagging(0, 5), lagging(1, 55))).isZero();
+        assertThat(after(1, lagging(0, 5), lagging(1, 55))).isEqualTo(5);
+        assertThat(after(1, lagging(0, 25), lagging(1, 75))).isEqualTo(7);
+        assertThat(after(1, lagging(0, 85), lagging(1, 155))).isEqualTo(8);
+    }
+
+    @Test
+    void liveWindowsCloseWithoutLinksButNeverAheadOfThePresent() {
+        watermark = watermark(true);
+
+        assertThat(after(0, caughtUp(0, 5), lagging(1, 55))).isEqualTo(5);
+        assertThat(after(1, caughtUp(0, 5), lagging(1, 9_999))).isEqualTo(100);
+    }
+
+    @Test
+    void oneLinkFromAFastClockDoesNotMoveAPartitionsTime() {
+        assertThat(Bookmark.at(0).accepting(5).accepting(900).accepting(6).time())
+                .isEqualTo(6);
+    }
+
+    @Test
+    void aBookmarkSurvivesACommitAndANewerFormatIsRefused() {
+        Bookmark bookmark = Bookmark.at(3).accepting(5).intending(new Bookmark.Intent("key", 9));
+
+        assertThat(Bookmark.of(bookmark.toCommit())).isEqualTo(bookmark);
+        assertThat(Bookmark.of(new OffsetAndMetadata(4))).isEqualTo(Bookmark.at(4));
+        assertThatThrownBy(() -> Bookmark.of(new OffsetAndMetadata(4, "windlass 2 x")))
+                .hasMessageContaining("newer");
+    }
+
+    private static Watermark watermark(boolean live) {
+        return new Watermark(new SourceSettings(
+                Map.of(),
+                "in",
+                "group",
+                "out",
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(5),
+                Duration.ofSeconds(60),
+                live));
+    }
+
+    private long after(long seconds, Sighting... sightings) {
+        nowSeconds += seconds;
+        return watermark.advance(List.of(sightings), CLUSTER, 1_000 * nowSeconds, Duration.ofSeconds(seconds));
+    }
+
+    private static Sighting lagging(int partition, long seconds) {
+        return new Sighting(partition, seconds, 1_000 * seconds, false);
+    }
+
+    private static Sighting caughtUp(int partition, long seconds) {
+        return new Sighting(partition, seconds, 1_000 * seconds, true);
+    }
+}
