@@ -15,7 +15,7 @@ import dev.windlass.components.read.RingReader;
  * and not the graph or the size of what it merges. State grows with accounts, and not with links.
  */
 public final class Contraction implements Job {
-    /** One partition solves this many edges in about the time of one superstep. */
+    /** About one partition's share of a full-size window, so the solver is never much busier than the others. */
     private static final int REMAINDER_EDGES = 16_384;
 
     private final int remainderEdges;
