@@ -17,7 +17,7 @@ public enum ComponentsJob implements Job {
     PROPAGATION(new Propagation(), Propagation::reader),
     CONTRACTION(new Contraction(), Contraction::reader);
 
-    public static final ComponentsJob DEFAULT = PROPAGATION;
+    public static final ComponentsJob DEFAULT = CONTRACTION;
 
     private final Job job;
     private final Function<PublishedWindow, ComponentsReader> readers;
