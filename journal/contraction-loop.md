@@ -45,10 +45,13 @@ larger remainder would make the solver the busiest by far.
 ## Where the time goes
 
 One warm payments window, 2.5 s of CPU: 0.11 s to ask about endpoints, 0.91 s to find or insert them in the owners'
-tables, 0.41 s to turn the answers into edges, 0.36 s to hook, 0.25 s to jump and 0.41 s to attach. The profile is flat,
+tables, 0.41 s to turn the answers into edges, 0.34 s to hook, 0.25 s to jump and 0.41 s to attach. The profile is flat,
 and mostly loads from hash tables and rows. Loading 128 keys' buckets and rows ahead of inserting them, tried in a copy
 of `KeyedRows`, cut the 0.91 s to 0.71 s. Text ids of 20 bytes took 1.5 to 1.6 times the CPU of integers, and 72 bytes
 of heap for each account.
+
+The cost follows the links and not the graph: 1.0 µs of CPU for each link at 11 million accounts, and 1.0 to 1.2 µs at
+95 to 100 million, in windows of 4.8 million links.
 
 In a fresh JVM the first two windows took 31 s and 18 s of CPU. We did not separate compilation from first touching the
 heap.

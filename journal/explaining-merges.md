@@ -52,3 +52,20 @@ A scan of 100 million rows cannot answer in 100 ms, so each partition keeps a co
 size. Entries are never removed: a reader skips those whose root has grown or been attached, and stops when it has found
 the count. At 11 million accounts, with one thread answering for all 40 partitions, the top 100 took 7 to 13 ms by size
 and 17 ms by growth.
+
+## At 100 million accounts
+
+Payments, 44 windows of 4.8 million links, 40 partitions, one reading thread in the same JVM and no ingest meanwhile. The
+heap held 42.2 bytes for each account. Each read ran twice; the first run was cold.
+
+| Read | First, ms | Second, ms |
+|---|---|---|
+| top 100 by size | 24 | 15 |
+| top 100 by growth | 26 | 21 |
+| 1,000 members of the giant (44 million accounts) | 43 | 1.4 |
+| its latest 100 merges | 102 | 19 |
+| a path across it, worst of five | 5.5 | 8.6 |
+| export of all labels | 14,200 | 17,400 |
+
+That export is 5.7 to 7.0 million rows a second. The random graph above, whose trees are deeper, gave only 2.6 million,
+because every page climbs them again. Reaching 5 million there needs several parts read side by side.

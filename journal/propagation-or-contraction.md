@@ -48,5 +48,5 @@ send its links, or its owner receives them all. With that round and mirrors the 
 
 ## Choice
 
-Contraction. It takes a third of the CPU and a fifth of the heap, its worst window is within a tenth of its median in
-CPU, and only its state can explain a merge.
+Contraction. It takes a third of the CPU and a fifth of the heap, its worst large window costs about a tenth more than
+its median, and only its state can explain a merge.
