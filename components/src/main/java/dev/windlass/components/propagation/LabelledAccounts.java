@@ -11,7 +11,9 @@ import dev.windlass.components.link.AccountId;
 
 /** One partition's accounts, each with its label. The account that is the label holds its component's size. */
 final class LabelledAccounts {
-    private static final TableSpec TABLE = new TableSpec("labelled-accounts", 5);
+    /** The name carries the version of all that this job stores: a cluster refuses state under other names. */
+    private static final TableSpec TABLE = new TableSpec("labelled-accounts-v1", 5);
+
     private static final int LABEL_ADDRESS = 1;
 
     /** An integer label, or a slot in {@link AccountLayout#LABEL_TEXTS}. Not set while the label is the account's own. */

@@ -22,7 +22,8 @@ import dev.windlass.components.common.AccountLayout;
  * that survived that window, which was at least half its size, so the depth is logarithmic.
  */
 public final class Forest {
-    public static final TableSpec ACCOUNTS = new TableSpec("forest", 3);
+    /** The name carries the version of all that this job stores: a cluster refuses state under other names. */
+    public static final TableSpec ACCOUNTS = new TableSpec("forest-v1", 3);
 
     /** For each window that brought this partition new accounts: the window, and the first new slot. */
     public static final ArchiveSpec ARRIVALS = new ArchiveSpec("arrivals", 2);
