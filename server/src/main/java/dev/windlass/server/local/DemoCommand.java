@@ -8,6 +8,7 @@ import dev.windlass.client.Window;
 import dev.windlass.client.WindowReader;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.components.ComponentsJob;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.node.NodeCommand;
 import dev.windlass.server.node.Settings;
@@ -56,8 +57,8 @@ public final class DemoCommand implements Callable<Integer> {
             throw new CommandFailure("--windows must be from 1 to " + MAX_WINDOWS);
         }
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-demo-"));
-        LocalCluster cluster =
-                new LocalCluster(directory, Settings.of(NODES, WINDOW, GRACE), port != null ? port : freePorts());
+        Settings settings = Settings.of(NODES, WINDOW, GRACE, ComponentsJob.CONTRACTION);
+        LocalCluster cluster = new LocalCluster(directory, settings, port != null ? port : freePorts());
         cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));
         System.err.println("windlass: starting " + NODES + " nodes in " + directory.root());
         cluster.start();

@@ -34,7 +34,7 @@ public record Settings(
     private record Stored(int version, Settings settings) {}
 
     /** Returns the defaults for everything but the arguments. */
-    public static Settings of(int nodes, Duration window, Duration grace) {
+    public static Settings of(int nodes, Duration window, Duration grace, ComponentsJob job) {
         if (nodes < 1 || nodes > MAX_NODES) {
             throw new IllegalArgumentException("A cluster has 1 to " + MAX_NODES + " nodes, not " + nodes);
         }
@@ -45,7 +45,7 @@ public record Settings(
                 window,
                 engine.grace(),
                 engine.clock(),
-                ComponentsJob.DEFAULT,
+                job,
                 engine.futureWindows(),
                 engine.keptWindows(),
                 engine.keptInputWindows());

@@ -60,7 +60,9 @@ public final class SettingsOptions {
 
     /** Returns these options, with the defaults for those that were left out. */
     public Settings forNewCluster(int nodes) {
-        return checked(over(Settings.of(nodes, requireNonNullElse(window, DEFAULT_WINDOW), DEFAULT_GRACE), nodes));
+        return checked(over(
+                Settings.of(nodes, requireNonNullElse(window, DEFAULT_WINDOW), DEFAULT_GRACE, ComponentsJob.DEFAULT),
+                nodes));
     }
 
     /** Returns these options, with a cluster's stored settings for those that were left out. */

@@ -42,8 +42,8 @@ abstract class ServedInMemory {
     private HttpServer server;
 
     @BeforeEach
-    void serveDefaultJob() throws IOException {
-        serve(ComponentsJob.DEFAULT).attach(engine);
+    void serveContraction() throws IOException {
+        serve(ComponentsJob.CONTRACTION).attach(engine);
     }
 
     @AfterEach
