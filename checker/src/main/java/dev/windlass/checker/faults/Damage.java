@@ -17,7 +17,7 @@ enum Damage {
     /** Damages a file drawn from those that hold anything, and returns it. */
     Path inflict(Path data, SplittableRandom random) throws IOException {
         List<File> files = FileUtils.listFiles(data.toFile(), null, true).stream()
-                .filter(file -> file.length() > 0 && !file.toPath().equals(data.resolve("node.log")))
+                .filter(file -> file.length() > 0)
                 .sorted()
                 .toList();
         File victim = files.get(random.nextInt(files.size()));
