@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 public sealed interface Event {
     /** The load starts. The cluster holds no account, and has published {@code window}. */
-    record Began(long window) implements Event {}
+    record Began(long atUs, long window) implements Event {}
 
     /** A producer made a batch. It is sent, from then on, until it has a verdict. */
     record Queued(Batch batch) implements Event {}

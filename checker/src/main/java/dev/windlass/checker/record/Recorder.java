@@ -41,7 +41,7 @@ public final class Recorder {
                 tasks.start(() -> driveWatermark(writers));
             }
             long firstWindow = awaitEmptyWindow(tasks);
-            history.accept(new Event.Began(firstWindow));
+            history.accept(new Event.Began(Clock.nowUs(), firstWindow));
             var readers = new Readers(nodes, run, history, writers::population, firstWindow);
             writers.start(tasks, linksPerSecond);
             readers.start(tasks);
@@ -76,15 +76,15 @@ public final class Recorder {
     private long awaitEmptyWindow(Tasks tasks) throws IOException, InterruptedException {
         var first = new AtomicReference<JsonNode>();
         tasks.start(() -> first.set(nodes.askUntilAnswered(Request.get("/v1/windows/latest"), reply -> {
-            if (reply.status() == 404) {
-                throw new IOException("nothing is published yet");
+            if (reply.status() == 404 || !isReady(reply.node())) {
+                throw new IOException("the cluster is still starting");
             }
             return reply.json();
         })));
         var _ = Clock.await(patience.plusMillis(traffic.windowMs() + traffic.graceMs()), () -> first.get() != null);
         JsonNode window = first.get();
         if (window == null) {
-            throw new IOException("no node showed a published window: check the URLs, the token and --clock");
+            throw new IOException("no node was ready and showed a window: check the URLs, the token and --clock");
         }
         long lengthMs = Replies.number(window, "end") - Replies.number(window, "start");
         if (lengthMs != traffic.windowMs()) {
@@ -94,6 +94,12 @@ public final class Recorder {
             throw new IOException("the cluster already holds accounts, and the checker must know every link");
         }
         return Replies.number(window, "window");
+    }
+
+    private boolean isReady(int node) throws InterruptedException {
+        return nodes.status(node)
+                .filter(json -> json.path("ready").asBoolean(false))
+                .isPresent();
     }
 
     /** Keeps the manual clock a grace behind the checker's, and, as a careful producer does, behind unanswered links. */

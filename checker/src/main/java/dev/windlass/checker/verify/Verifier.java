@@ -92,7 +92,12 @@ public final class Verifier {
                                     new Spread.Wait(timeline.dueUs(window).orElse(shownUs), shownUs)),
                             () -> violations.add(Promise.PROGRESS, "window " + window + " was never published"));
         }
-        return Spread.of(lags.stream());
+        // A window that fell due before the load began waited for the cluster's first start.
+        long beganUs = history.all(Event.Began.class).stream()
+                .mapToLong(Event.Began::atUs)
+                .min()
+                .orElse(0);
+        return Spread.of(lags.stream().filter(lag -> lag.startUs() >= beganUs));
     }
 
     private void checkLimits(Report report) {

@@ -75,7 +75,7 @@ final class ModelCluster {
     }
 
     private History play() {
-        events.add(new Event.Began(FIRST));
+        events.add(new Event.Began(callAt(dueMs(FIRST) + 20).endUs(), FIRST));
         for (int number = 0; number < (LAST - FIRST) * BATCHES_PER_WINDOW - 2; number++) {
             long timeMs = dueMs(FIRST) + 50 + number * WINDOW_MS / BATCHES_PER_WINDOW;
             ingest(new Batch(
