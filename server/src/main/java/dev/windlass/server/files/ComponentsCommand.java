@@ -31,7 +31,8 @@ public final class ComponentsCommand implements Callable<Integer> {
     private static final int BATCH_LINKS = 1 << 16;
 
     /** A larger window is run in pieces, so that memory follows the accounts and not the links. The labels are the same. */
-    private static final long PIECE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final long PIECE_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
     /** Each partition adds to the cost of every superstep, so a small file gets few. */
     private static final long LINKS_PER_PARTITION = 200_000;

@@ -1,0 +1,177 @@
+package dev.windlass.server.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.windlass.server.CommandRun;
+import dev.windlass.server.files.Tally;
+import dev.windlass.server.support.Launch;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One real cluster serves all the tests. Its watermark never moves back, so each uses later windows than the last. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(300)
+class RemoteCommandsIT {
+    private static final Path ROOT = Launch.LAUNCHER.getParent();
+    private static final long MINUTE = 60_000;
+
+    @TempDir
+    static Path folder;
+
+    private static RunningCluster cluster;
+    private static String url;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = RunningCluster.create(folder, 1, "--clock", "manual");
+        url = "http://127.0.0.1:" + cluster.port();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    @Order(1)
+    void theExamplesInTheDocsRun() throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+        assertThat(runExample("sh", "bash", "-e")).contains("\"account\":\"bob\",\"label\":\"ann\",\"size\":3");
+        assertThat(runExample("python", "python3")).contains("5 accounts");
+        assertThat(runExample("java", java, "-cp", ROOT + "/server/target/lib/*"))
+                .contains("5 links");
+    }
+
+    @Test
+    @Order(2)
+    void ingestGivesEachRowItsVerdictAndTheReadsFindItsLinks() throws IOException {
+        cluster.publish(9);
+        Path file = Files.writeString(folder.resolve("mixed.csv"), """
+                From;To;Time_ms;Type
+                x/1;" x,2";660000;card
+                x9;x8;599999;card
+                x/1;;660000;card
+                x3;x/1;600000;device
+                x4;x5;99999999999999;card
+                """);
+
+        CommandRun ingest = windlass("ingest", file.toString());
+
+        assertThat(ingest.out())
+                .isEqualToIgnoringNewLines(
+                        "6 rows read: 2 accepted, 3 refused (1 future, 1 invalid, 1 late), 1 skipped");
+        assertThat(ingest.err())
+                .contains("line 3: late", "line 4: invalid", "line 6: future", "Window 11 is published");
+        assertThat(ingest.exitCode()).isEqualTo(Tally.SOME_REFUSED);
+        assertThat(windlass("account", "x3", "x9").out()).isEqualTo("account,label,size\nx3,\" x,2\",3\nx9,,0\n");
+        assertThat(windlass("account", "x3", "--window", "10").out()).endsWith("x3,x/1,2\n");
+        assertThat(windlass("members", "x/1").out().lines()).hasSize(4).contains("x3,\" x,2\"");
+        assertThat(windlass("path", "x3", " x,2").out())
+                .isEqualTo("src,dst,time,kind\nx3,x/1,600000,device\nx/1,\" x,2\",660000,card\n");
+        assertThat(windlass("path", "x3", "x9").err()).contains("are not connected");
+        assertThat(windlass("top", "--by", "growth").out()).isEqualTo("label,size,growth\n\" x,2\",3,1\n");
+        assertThat(windlass("links").out()).isEqualTo("src,dst,time,kind\nx/1,\" x,2\",660000,card\n");
+        assertThat(windlass("merges").out()).contains("x/1,\" x,2\",3");
+        assertThat(windlass("status").out()).containsPattern("published +11");
+        assertThat(windlass("window", "--window", "12").exitCode()).isOne();
+    }
+
+    @Test
+    @Order(3)
+    void aKilledIngestOfAnUnsortedFileRunsAgainAndCountsNothingTwice() throws IOException {
+        Random random = new Random(1);
+        Path file = Files.writeString(
+                folder.resolve("large.csv"),
+                IntStream.range(0, 1_000_000)
+                        .mapToObj(row -> -random.nextInt(1, 500) + ",-1," + (100 + row % 20) * MINUTE + "\n")
+                        .collect(joining()));
+        try (Launch first = Launch.start(folder, "ingest", file, "--url", url)) {
+            RunningCluster.await(
+                    "the first windows",
+                    () -> cluster.get(0, "/v1/status")
+                                    .json()
+                                    .get("first_open_window")
+                                    .asLong()
+                            > 100);
+            first.process().destroyForcibly();
+        }
+
+        CommandRun second = windlass("ingest", file.toString());
+
+        assertThat(second.out()).startsWith("1000000 rows read: 1000000 accepted, 0 refused");
+        for (int window = 100; window < 120; window++) {
+            assertThat(cluster.get(0, "/v1/windows/" + window)
+                            .json()
+                            .get("links")
+                            .asLong())
+                    .isEqualTo(50_000);
+        }
+    }
+
+    @Test
+    @Order(4)
+    void aRealGraphInOneMinuteWindowsHasTheLabelsThatComponentsGives() throws IOException {
+        Path whole = ROOT.resolve("../shared/data/soc-sign-bitcoinotc.csv");
+        assumeTrue(Files.exists(whole));
+        Path file = Files.write(
+                folder.resolve("trust.csv"), Files.readAllLines(whole).subList(0, 2_500));
+
+        assertThat(windlass("ingest", file.toString()).out()).contains("2500 accepted, 0 refused");
+
+        assertThat(windlass("labels").out().lines().filter(row -> Character.isDigit(row.charAt(0))))
+                .containsExactlyInAnyOrderElementsOf(CommandRun.of("components", file.toString())
+                        .out()
+                        .lines()
+                        .skip(1)
+                        .toList());
+    }
+
+    @Test
+    @Order(5)
+    void afterGoingLiveAFileIsSentWithoutMovingTheClock() throws IOException {
+        assertThat(windlass("go-live").exitCode()).isZero();
+        RunningCluster.await("the wall clock", () -> windlass("status").out().contains("wall"));
+        Path file = Files.writeString(folder.resolve("live.csv"), "1,2," + (System.currentTimeMillis() + 5 * MINUTE));
+
+        assertThat(windlass("ingest", file.toString()).out()).contains("1 accepted, 0 refused");
+    }
+
+    private static CommandRun windlass(String... arguments) {
+        return CommandRun.of(
+                Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));
+    }
+
+    private static String runExample(String language, String... interpreter) throws Exception {
+        Matcher block = Pattern.compile("(?s)```" + language + "\n(.*?)```")
+                .matcher(Files.readString(ROOT.resolve("docs/client.md")));
+        assertThat(block.find()).isTrue();
+        Path script = Files.writeString(folder.resolve("Example." + language), block.group(1));
+        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(interpreter), Stream.of(script.toString()))
+                .toList());
+        builder.environment().put("WINDLASS_URL", url);
+        builder.environment().put("no_proxy", "127.0.0.1");
+        Process process = builder.redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+        return output;
+    }
+}
