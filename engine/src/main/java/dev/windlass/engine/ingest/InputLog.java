@@ -23,14 +23,14 @@ import java.util.function.LongConsumer;
 
 /** One partition's input: its journal, and the verdicts and backlog that follow from it. */
 public final class InputLog {
-    /** Keys are kept a little longer than promised, because nodes disagree a little about the time. */
+    /** Keys are kept a little longer than promised, because a verdict is decided before a client hears it. */
     private static final int KEY_SLACK_DIVISOR = 16;
 
     private final NodeContext node;
     private final Journal journal;
     private final Admission admission;
     private final LongConsumer onLogged;
-    private final Decisions decisions = new Decisions();
+    private final Decisions decisions;
     private final Backlog backlog = new Backlog();
     private final Extents extents = new Extents();
     private final Map<String, InFlight> inFlight = new LinkedHashMap<>();
@@ -42,6 +42,7 @@ public final class InputLog {
     public InputLog(NodeContext node, Journal journal, Admission admission, LongConsumer onLogged) {
         this.node = node;
         this.journal = journal;
+        this.decisions = new Decisions(node.fibers()::now);
         this.admission = admission;
         this.onLogged = onLogged;
     }
@@ -128,7 +129,7 @@ public final class InputLog {
         long expiredThrough = published() - node.settings().keptInputWindows();
         extents.expireThrough(expiredThrough);
         long keyMillis = node.settings().keyRetention().toMillis();
-        decisions.expire(node.view().clusterTime() - keyMillis - keyMillis / KEY_SLACK_DIVISOR, published());
+        decisions.expire(keyMillis + keyMillis / KEY_SLACK_DIVISOR, published());
         long segmentBytes = node.tuning().segmentBytes();
         if (extents.isWorthCompacting(checkpointBytes, segmentBytes)
                 || bytesSinceCheckpoint > Math.max(segmentBytes, 2 * checkpointBytes)) {
@@ -162,16 +163,15 @@ public final class InputLog {
     private CompletableFuture<Decision> decide(Submission submission) {
         EngineSettings settings = node.settings();
         Progress progress = node.view().progress();
-        long now = node.view().clusterTime();
         boolean manual = progress.clock() == ClockMode.MANUAL;
-        long current = manual ? progress.firstOpen() : settings.windowOf(now);
+        long current = manual ? progress.firstOpen() : settings.windowOf(node.view().clusterTime());
         long untilTime =
                 Math.max(settings.startOf(current + settings.futureWindows() + 1), manual ? submission.untilTime() : 0);
         Verdict verdict = new Verdict(
                 settings.startOf(progress.firstOpen()),
                 Math.min(untilTime, settings.startOf(EngineSettings.LAST_WINDOW + 1)),
                 submission.note());
-        InputRecord record = InputRecord.of(submission, verdict, now, settings);
+        InputRecord record = InputRecord.of(submission, verdict, decisions.now(), settings);
         long firstWindow = record.accepted().isEmpty()
                 ? Long.MAX_VALUE
                 : record.accepted().getFirst().window();
