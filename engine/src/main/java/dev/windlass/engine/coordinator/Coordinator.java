@@ -35,7 +35,7 @@ final class Coordinator {
     private static final long RENEW_MILLIS = 400;
     private static final long TICK_MILLIS = 100;
 
-    /** A coordinator that cannot write for this long falls silent, so that nodes cut off with it stop answering. */
+    /** A coordinator that cannot write for this long falls silent, since it has probably been replaced. */
     private static final long SILENT_AFTER_MILLIS = 3_000;
 
     /** A coordinator that hears no majority of the voters for this long makes way for one that may. */
@@ -76,7 +76,8 @@ final class Coordinator {
         this.wroteAt = claimedAt;
         this.roster = new Roster(fibers, node.settings().nodes(), predecessor);
         this.committer = new Committer(node.catalog(), roster);
-        this.herald = new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()));
+        this.herald =
+                new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
         this.membership = new Membership(fibers, roster);
         this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
         this.pages = new HistoryPages(fibers, node.platform().metadata());

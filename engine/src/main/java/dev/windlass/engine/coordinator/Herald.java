@@ -5,6 +5,7 @@ import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +17,22 @@ final class Herald {
     private final Roster roster;
     private final Supplier<Control> control;
     private final Supplier<Optional<Batch>> batch;
+    private final LongSupplier wroteAt;
     private long sequence;
     private long clusterTimeOffset;
 
-    Herald(NodeContext node, Roster roster, Supplier<Control> control, Supplier<Optional<Batch>> batch) {
+    /** {@code wroteAt} tells when the last write of the control record began. */
+    Herald(
+            NodeContext node,
+            Roster roster,
+            Supplier<Control> control,
+            Supplier<Optional<Batch>> batch,
+            LongSupplier wroteAt) {
         this.node = node;
         this.roster = roster;
         this.control = control;
         this.batch = batch;
+        this.wroteAt = wroteAt;
         this.clusterTimeOffset =
                 node.platform().scheduler().wallMillis() - node.fibers().now();
     }
@@ -60,7 +69,9 @@ final class Herald {
         return new Directive(
                 decided.term(),
                 sequence,
-                clusterTime(),
+                roster.hearsMajorityOfVoters()
+                        ? new Directive.Authority(clusterTime(), node.fibers().now() - wroteAt.getAsLong())
+                        : null,
                 decided.progress(),
                 roster.nodes().filter(roster::isDown).toArray(),
                 plan,

@@ -164,7 +164,8 @@ public final class InputLog {
         EngineSettings settings = node.settings();
         Progress progress = node.view().progress();
         boolean manual = progress.clock() == ClockMode.MANUAL;
-        long current = manual ? progress.firstOpen() : settings.windowOf(node.view().clusterTime());
+        long current =
+                manual ? progress.firstOpen() : settings.windowOf(node.view().clusterTime());
         long untilTime =
                 Math.max(settings.startOf(current + settings.futureWindows() + 1), manual ? submission.untilTime() : 0);
         Verdict verdict = new Verdict(

@@ -7,8 +7,11 @@ import dev.windlass.engine.state.CarriedState;
 
 /** What this node has heard from the coordinator. It only moves forward, but may be behind. */
 public final class ClusterView {
-    /** Longer than a change of coordinator usually takes, so that ingest carries on through one. */
-    public static final long CONTACT_MILLIS = 4_000;
+    /**
+     * How long a node serves clients after its coordinator last proved its office. That is longer than a change of
+     * coordinator usually takes, so that ingest carries on through one.
+     */
+    public static final long CONTACT_MILLIS = 4_500;
 
     private static final int NO_COORDINATOR = -1;
 
@@ -19,7 +22,7 @@ public final class ClusterView {
     private int coordinator = NO_COORDINATOR;
     private long term;
     private long sequence;
-    private long heardAt;
+    private long contactUntil = Long.MIN_VALUE;
     private long clusterTimeOffset;
 
     public ClusterView(Fibers fibers, Shape shape, ClockMode clock) {
@@ -37,8 +40,11 @@ public final class ClusterView {
         coordinator = sender;
         term = directive.term();
         sequence = directive.sequence();
-        heardAt = fibers.now();
-        clusterTimeOffset = directive.clusterTime() - heardAt;
+        Directive.Authority authority = directive.authority();
+        if (authority != null) {
+            contactUntil = fibers.now() - authority.ageMillis() + CONTACT_MILLIS;
+            clusterTimeOffset = authority.clusterTime() - fibers.now();
+        }
         Plan offered = directive.plan();
         if (offered != null && offered.epoch() > plan.epoch()) {
             plan.shape().requireSameAs(offered.shape());
@@ -76,7 +82,7 @@ public final class ClusterView {
     }
 
     public boolean isInContact() {
-        return coordinator != NO_COORDINATOR && fibers.now() - heardAt < CONTACT_MILLIS;
+        return fibers.now() < contactUntil;
     }
 
     public long clusterTime() {
