@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
@@ -24,6 +25,8 @@ record Diagnosis(
         EngineSettings settings,
         @Nullable Batch batch,
         String failure) {
+    private static final String FULL_DISK = "has a full disk";
+
     /** {@code allAnswered} says that every member has answered since the status was asked for. */
     ClusterStatus status(long clusterTime, boolean allAnswered) {
         Plan plan = control.plan();
@@ -58,13 +61,13 @@ record Diagnosis(
         if (!control.plan().members().contains(new Plan.Member(node, report.incarnation()))) {
             String why = report.unreachable().length > 0
                     ? "cannot reach nodes " + Arrays.toString(report.unreachable())
-                    : "waits to be given partitions";
+                    : report.copies() == Ledgers.Copies.DISK_FULL ? FULL_DISK : "waits to be given partitions";
             return new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.EXCLUDED, 0, why);
         }
         String problem = problemOf(report).orElseGet(() -> switch (report.copies()) {
             case COMPLETE -> "";
             case REPAIRING -> "is checking or restoring copies";
-            case DISK_FULL -> "has a full disk";
+            case DISK_FULL -> FULL_DISK;
         });
         return problem.isEmpty()
                 ? new ClusterStatus.NodeStatus(

@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.protocol.Plan;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +24,9 @@ final class Membership {
 
     /** A partition's trouble follows it to its next owner, so that must not cost a node every time. */
     private static final long STUCK_INTERVAL_MILLIS = 60_000;
+
+    /** With fewer, no ledger can be written, and moving partitions would not help. */
+    private static final int MIN_NODES_WITH_ROOM = 3;
 
     private static final long FIRST_BAN_MILLIS = 1_000;
     private static final int MAX_BAN_DOUBLINGS = 5;
@@ -61,6 +65,7 @@ final class Membership {
         roster.nodes()
                 .forEach(node -> roster.live(node)
                         .ifPresent(report -> able.put(node, new Plan.Member(node, report.incarnation()))));
+        removeFullDisks(able);
         if (able.values().stream().noneMatch(current::contains)) {
             boolean complete = able.size() == roster.nodes().count() || roster.roundsWithoutNewcomer() > START_ROUNDS;
             removeConflicts(able, current);
@@ -98,6 +103,16 @@ final class Membership {
     private boolean isBanned(int node) {
         Ban ban = bans.get(node);
         return ban != null && fibers.now() < ban.until();
+    }
+
+    /** A node with a full disk cannot spill or archive, so it does no work as long as most nodes have room. */
+    private void removeFullDisks(Map<Integer, Plan.Member> able) {
+        List<Integer> withRoom = able.keySet().stream()
+                .filter(node -> roster.live(node).orElseThrow().copies() != Ledgers.Copies.DISK_FULL)
+                .toList();
+        if (withRoom.size() >= MIN_NODES_WITH_ROOM && 2 * withRoom.size() > able.size()) {
+            able.keySet().retainAll(new HashSet<>(withRoom));
+        }
     }
 
     /** Removes nodes until none complains of another: first those in most complaints, and newcomers before members. */
