@@ -56,10 +56,12 @@ final class Caller {
                 || refusal.reason() == EngineException.Reason.OVERLOADED;
     }
 
-    /** Tries random nodes until one answers. */
+    /** Tries the nodes in turn, from a random one, until one answers. */
     <T> T insist(IntFunction<Optional<T>> attempt) {
-        while (true) {
-            Optional<T> answer = attempt.apply(cluster.anyNode());
+        for (int node = cluster.anyNode();
+                ;
+                node = (node + 1) % cluster.settings().nodes()) {
+            Optional<T> answer = attempt.apply(node);
             if (answer.isPresent()) {
                 return answer.get();
             }

@@ -16,6 +16,8 @@ public enum Invariant {
     NOTHING_CLOSES_EARLY,
     /** Once a call has moved the watermark, every node's verdicts follow it. */
     VERDICTS_FOLLOW_THE_WATERMARK,
+    /** One wrong clock among four or more does not get a record that is on time refused as too far in the future. */
+    ONE_CLOCK_CANNOT_REFUSE_RECORDS,
     /** Every answer for one key is the same verdict, and the key is refused for any other request. */
     ONE_KEY_ONE_VERDICT,
     /** Once any client has been shown a window, no later read on any node takes an older one as the latest. */

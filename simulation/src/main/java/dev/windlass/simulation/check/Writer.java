@@ -1,11 +1,13 @@
 package dev.windlass.simulation.check;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Verdict;
 import dev.windlass.simulation.cluster.Cluster;
+import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.World;
 import java.util.Optional;
 
@@ -13,6 +15,12 @@ import java.util.Optional;
 public final class Writer {
     /** How long a node may take to notice that it is cut off. */
     private static final long NOTICE_MILLIS = 5_000;
+
+    /** How far pauses and delayed frames can put a node's idea of the time behind. */
+    private static final long MAX_STALENESS_MILLIS = 20_000;
+
+    /** The fewest nodes among which every majority of the voters outvotes one wrong clock. */
+    private static final int OUTVOTING_NODES = 4;
 
     private static final long FINGERPRINT = 1;
     private static final long OTHER_FINGERPRINT = 2;
@@ -78,6 +86,11 @@ public final class Writer {
         Invariant.NOTHING_CLOSES_EARLY.check(
                 verdict.fromTime() <= watermark.atMost(),
                 () -> batch.key() + " got " + Batch.describe(verdict) + " at watermark " + watermark.atMost());
+        Invariant.ONE_CLOCK_CANNOT_REFUSE_RECORDS.check(
+                settings.clock() == ClockMode.MANUAL
+                        || settings.nodes() < OUTVOTING_NODES
+                        || verdict.untilTime() > Machine.START_MILLIS + batch.createdAtMillis() - MAX_STALENESS_MILLIS,
+                () -> batch.key() + " got " + Batch.describe(verdict) + " at time " + watermark.now());
         long firstOpen = settings.windowOf(batch.watermarkAtCreation());
         Invariant.VERDICTS_FOLLOW_THE_WATERMARK.check(
                 verdict.fromTime() >= settings.startOf(firstOpen)

@@ -1,6 +1,7 @@
 package dev.windlass.simulation.random;
 
 import dev.windlass.simulation.check.Clients;
+import dev.windlass.simulation.check.Invariant;
 import dev.windlass.simulation.check.Watermark;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.Operation;
@@ -19,8 +20,19 @@ import java.util.List;
 final class Nemesis {
     private static final int MAX_FAULT_MILLIS = 16_000;
     private static final int MAX_FLAP_MILLIS = 2_500;
+    private static final int MAX_SLOW_WINDOW_MILLIS = 600_000;
     private static final int FLAPS = 5;
     private static final long MAX_CLOCK_JUMP_MILLIS = 86_400_000;
+
+    private static final List<Fault> FLAPPING = List.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATE);
+    private static final List<Fault> LASTING = List.of(
+            Fault.KILL,
+            Fault.PAUSE,
+            Fault.FLAP,
+            Fault.ONE_WAY_CUT,
+            Fault.BROKEN_LINK,
+            Fault.SLOW_NODE,
+            Fault.FULL_DISK);
 
     /** Sealing and reading ledgers is what a node in recovery does, and writing metadata what the coordinator does. */
     private static final List<Operation> AMBUSHED = List.of(
@@ -83,8 +95,38 @@ final class Nemesis {
     /** Breaks one node or one link for good. */
     void leaveOneFault() {
         int node = world.chance(0.5) ? cluster.anyNode() : coordinator();
-        strike(world.pick(List.of(Fault.KILL, Fault.PAUSE, Fault.ONE_WAY_CUT, Fault.BROKEN_LINK)), node);
-        world.logFault("that fault stays");
+        Fault fault = world.pick(LASTING);
+        world.logFault("the next fault stays");
+        if (fault == Fault.FLAP) {
+            Fault flapping = world.pick(FLAPPING);
+            world.start(() -> flapForEver(flapping, node));
+        } else if (fault == Fault.SLOW_NODE) {
+            slowUntilAWindowIsPublished(node);
+        } else {
+            strike(fault, node);
+        }
+    }
+
+    /** A slow node stays a member and sets the pace, so it must not stop windows, but they need not keep up. */
+    private void slowUntilAWindowIsPublished(int node) {
+        Runnable cure = strike(Fault.SLOW_NODE, node);
+        world.sleep(MAX_FLAP_MILLIS);
+        long before = clients.reader().shown();
+        long deadline = world.millis() + MAX_SLOW_WINDOW_MILLIS;
+        while (clients.reader().shown() == before) {
+            Invariant.MAKES_PROGRESS.check(world.millis() < deadline, () -> "Slow node " + node + " stalls windows");
+            world.sleep(MAX_FLAP_MILLIS);
+        }
+        cure.run();
+    }
+
+    private void flapForEver(Fault fault, int node) {
+        while (true) {
+            Runnable cure = strike(fault, node);
+            world.sleep(world.random().nextInt(MAX_FLAP_MILLIS));
+            cure.run();
+            world.sleep(world.random().nextInt(MAX_FLAP_MILLIS));
+        }
     }
 
     private int coordinator() {
@@ -109,7 +151,7 @@ final class Nemesis {
 
     private void inflict(Fault fault, int node) {
         if (fault == Fault.FLAP) {
-            flap(world.pick(List.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATE)), node, FLAPS);
+            flap(world.pick(FLAPPING), node, FLAPS);
         } else {
             inflictFor(
                     fault,

@@ -3,6 +3,8 @@ package dev.windlass.simulation.random;
 import dev.windlass.simulation.check.Clients;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.World;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** One seed's run: traffic under faults, then progress without them, then a check of everything that was answered. */
 public final class RandomRun {
@@ -71,11 +73,16 @@ public final class RandomRun {
         totals = new Totals(nemesis.faults(), clients.batches(), clients.reads(), world.millis());
     }
 
+    /** Sends a spread of times, because the clocks' error may be longer than a window and its grace. */
     private void submitUntilAccepted(Clients clients) {
-        long time = clients.watermark().now();
-        while (!clients.writer().submitAt(time).accepts(time)) {
+        while (true) {
+            long now = clients.watermark().now();
+            long[] times =
+                    LongStream.rangeClosed(-3, 3).map(step -> now + 100 * step).toArray();
+            if (Arrays.stream(times).anyMatch(clients.writer().submitAt(times)::accepts)) {
+                return;
+            }
             world.sleep(100);
-            time = clients.watermark().now();
         }
     }
 }

@@ -28,7 +28,7 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
         return new EngineSettings(
                 nodes,
                 random.nextInt(1, 2 * nodes + 2),
-                Duration.ofMillis(world.pick(List.of(400, 1_000, 2_000))),
+                Duration.ofMillis(world.pick(List.of(100, 400, 1_000, 2_000))),
                 Duration.ofMillis(world.pick(List.of(0, 500, 2_000))),
                 world.pick(List.of(ClockMode.values())),
                 random.nextInt(1, 5),

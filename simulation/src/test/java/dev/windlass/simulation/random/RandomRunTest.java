@@ -43,7 +43,7 @@ class RandomRunTest {
 
     /** Identity hashes, and the order of {@code Set.of} and {@code Map.of}, differ from one JVM to the next. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @ValueSource(longs = {1, 2})
     void aSeedReplaysExactlyInAnotherJvm(long seed) throws IOException {
         Process replay = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -27,6 +27,9 @@ final class Scenario {
 
     int nodes = 5;
     int partitions = 10;
+    int windowMillis = WINDOW_MILLIS;
+    Duration grace = Duration.ofSeconds(1);
+    long memoryBytes = 1 << 30;
     ClockMode clock = ClockMode.MANUAL;
     long keptWindows = 1_440;
     Duration keyRetention = EngineSettings.DEFAULT_KEY_RETENTION;
@@ -46,15 +49,15 @@ final class Scenario {
         EngineSettings settings = new EngineSettings(
                 nodes,
                 partitions,
-                Duration.ofMillis(WINDOW_MILLIS),
-                Duration.ofMillis(WINDOW_MILLIS),
+                Duration.ofMillis(windowMillis),
+                grace,
                 clock,
                 EngineSettings.DEFAULT_FUTURE_WINDOWS,
                 keptWindows,
                 keptWindows,
                 keyRetention,
                 maxSupersteps,
-                1L << 30);
+                memoryBytes);
         world.run(() -> {
             cluster = new Cluster(world, settings, tuning, workload, probe.attachTo(workload.plan()));
             clients = new Clients(cluster);
@@ -66,12 +69,12 @@ final class Scenario {
     /** Sends a batch of random records, all in one window. */
     Verdict submit(long window, int records) {
         long[] times = new long[records];
-        Arrays.fill(times, window * WINDOW_MILLIS);
+        Arrays.fill(times, window * windowMillis);
         return clients.writer().submitAt(times);
     }
 
     void close(long window) {
-        clients.writer().advanceWatermark((window + 1) * WINDOW_MILLIS);
+        clients.writer().advanceWatermark((window + 1) * windowMillis);
     }
 
     /** Kills a process, and starts its node again some time later. */

@@ -1,0 +1,84 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.simulation.world.NodeProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a failure in every window costs in simulated time, which is all time-outs and hardly any work. */
+class FailoverTest {
+    private static final int WINDOW_MILLIS = 20_000;
+    private static final int WINDOWS = 30;
+    private static final int DOWN_MILLIS = 8_000;
+    private static final long LIMIT_MILLIS = 15_000;
+
+    private long worstVerdictMillis;
+    private long worstLagMillis;
+
+    @ParameterizedTest
+    @CsvSource({"5,true", "5,false", "9,true", "9,false"})
+    void withANodeKilledOrPausedInEveryWindowNoRecordIsLateAndNoWaitExceeds15Seconds(int nodes, boolean kill) {
+        Scenario s = new Scenario(nodes);
+        s.nodes = nodes;
+        s.partitions = 2 * nodes;
+        s.clock = ClockMode.WALL;
+        s.windowMillis = WINDOW_MILLIS;
+        // A request that is stuck in a paused node is sent again only when its client gives up, after 3 s.
+        s.grace = Duration.ofSeconds(5);
+        s.run(() -> {
+            EngineSettings settings = s.cluster.settings();
+            long first = settings.windowOf(s.clients.watermark().now());
+            List<CompletableFuture<Void>> threads = new ArrayList<>();
+            for (long window = first; window < first + WINDOWS; window++) {
+                long current = window;
+                threads.add(s.world.fork(() -> failOneNode(s, kill)));
+                threads.add(s.world.fork(() -> measureLag(s, current)));
+                while (s.clients.watermark().now() < settings.startOf(window + 1)) {
+                    threads.add(s.world.fork(() -> measureVerdict(s)));
+                    s.world.sleep(500);
+                }
+            }
+            threads.forEach(CompletableFuture::join);
+            s.clients.verify(WINDOWS);
+        });
+
+        assertThat(worstVerdictMillis).isBetween(1L, LIMIT_MILLIS);
+        assertThat(worstLagMillis).isBetween(1L, LIMIT_MILLIS);
+    }
+
+    /** Strikes near the window's end, where it hurts most, and every other time strikes the coordinator. */
+    private static void failOneNode(Scenario s, boolean kill) {
+        s.world.sleep(WINDOW_MILLIS + s.world.random().nextInt(-3_000, 6_000));
+        NodeProcess victim =
+                s.cluster.process(s.world.chance(0.5) ? s.clients.status().coordinator() : s.cluster.anyNode());
+        if (kill) {
+            s.crash(victim, DOWN_MILLIS);
+        } else {
+            s.world.logFault("pause node " + victim.node());
+            victim.pause();
+            s.world.sleep(DOWN_MILLIS);
+            victim.resume();
+        }
+    }
+
+    private void measureVerdict(Scenario s) {
+        long time = s.clients.watermark().now();
+        assertThat(s.clients.writer().submitAt(time).accepts(time)).isTrue();
+        worstVerdictMillis = Math.max(worstVerdictMillis, s.clients.watermark().now() - time);
+    }
+
+    private void measureLag(Scenario s, long window) {
+        EngineSettings settings = s.cluster.settings();
+        long dueAt = settings.startOf(window + 1) + settings.grace().toMillis();
+        s.world.sleep(dueAt - s.clients.watermark().now());
+        s.clients.publish(window);
+        worstLagMillis = Math.max(worstLagMillis, s.clients.watermark().now() - dueAt);
+    }
+}
