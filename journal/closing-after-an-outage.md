@@ -23,3 +23,10 @@ The second is built, with three additions that each close a hole found by thinki
 Push-back counts as an outage. If a node is full of input for windows that are still open, refusing more would keep them
 open, and so keep it full. That kind of refusal therefore does not count, and the next window to close gets twice the
 room, so that later windows cannot crowd out its stragglers. Any hold ends after 60 s of working ingest.
+
+## A wrong guess: any link means "still streaming"
+
+The first rule held a window for as long as any link had come for it in the last second. The outside checker sends 1% of its
+links late on purpose. Each was let into the held window and renewed the hold, so with no fault at all the lag stood at 7 to
+22 s, 45 s after the start. A queue that is draining takes a large share of what arrives, and stragglers take a small one.
+So a window is now held only while it and its predecessors get over 5% of the last second's links, over the whole cluster.

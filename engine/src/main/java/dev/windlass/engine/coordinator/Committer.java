@@ -4,6 +4,7 @@ import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.WindowCount;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -18,7 +19,7 @@ final class Committer {
 
     private final Catalog catalog;
     private final Roster roster;
-    private List<Report.Waiting> running = List.of();
+    private List<WindowCount> running = List.of();
     private @Nullable Batch batch;
 
     /** Starts at one, so that after a failure the window at fault runs alone, and can be cut. */
@@ -51,7 +52,7 @@ final class Committer {
                 .mapToLong(report -> report.input().listedBelow())
                 .min()
                 .orElseThrow();
-        List<Report.Waiting> waiting = Report.Waiting.merge(reports.stream()
+        List<WindowCount> waiting = WindowCount.merge(reports.stream()
                 .flatMap(report -> report.input().waiting().stream())
                 .filter(window -> window.window() > control.published() && window.window() < knownBelow)
                 .toList());
@@ -66,7 +67,7 @@ final class Committer {
             running = waiting.subList(0, count);
             batch = new Batch(
                     control.published(),
-                    running.stream().mapToLong(Report.Waiting::window).toArray());
+                    running.stream().mapToLong(WindowCount::window).toArray());
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
@@ -86,7 +87,7 @@ final class Committer {
             for (Report.Finished member : finished) {
                 totals = catalog.fold(totals, member.results().get(index).totals());
             }
-            Report.Waiting window = running.get(index);
+            WindowCount window = running.get(index);
             next = commitEmptyBelow(next, window.window(), clusterTime);
             next = commit(
                     next, window, finished.getFirst().results().get(index).supersteps(), named(totals), clusterTime);
@@ -101,14 +102,14 @@ final class Committer {
                 ? control
                 : commit(
                         control,
-                        new Report.Waiting(window - 1, 0),
+                        new WindowCount(window - 1, 0),
                         0,
                         control.history().totals(),
                         clusterTime);
     }
 
     private static Control commit(
-            Control control, Report.Waiting last, int supersteps, List<Commit.Total> totals, long clusterTime) {
+            Control control, WindowCount last, int supersteps, List<Commit.Total> totals, long clusterTime) {
         Watermark.Closing closing = control.watermark().closingOf(last.window());
         Commit commit = new Commit(
                 control.published() + 1,

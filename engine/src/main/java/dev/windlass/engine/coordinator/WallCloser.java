@@ -3,6 +3,8 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.WindowCount;
+import java.util.List;
 
 /**
  * Closes windows on the wall clock, without letting an outage of ours make a client's input late.
@@ -23,6 +25,9 @@ final class WallCloser {
 
     /** How long ingest may be up while a due window is kept open. */
     private static final long MAX_HOLD_MILLIS = 60_000;
+
+    /** Up to a twentieth of the input may be stragglers, which would have been late without any outage. */
+    private static final int TRICKLE_DIVISOR = 20;
 
     private static final long NO_PROBE = -1;
 
@@ -118,10 +123,22 @@ final class WallCloser {
         }
         long graceServedBelow = settings.windowOf(
                 clusterTime - (now - outages.upSince(now, settings.grace().toMillis())));
-        return catchingUp
-                ? roster.allCurrent(plan).orElseThrow().stream()
-                        .mapToLong(report -> report.input().oldestFedWindow())
-                        .reduce(graceServedBelow, Math::min)
-                : graceServedBelow;
+        return catchingUp ? Math.min(graceServedBelow, firstStreaming(plan)) : graceServedBelow;
+    }
+
+    /** Returns the first window that, with those before it, gets more than a trickle of what is arriving. */
+    private long firstStreaming(Plan plan) {
+        List<WindowCount> arriving = WindowCount.merge(roster.allCurrent(plan).orElseThrow().stream()
+                .flatMap(report -> report.input().arriving().stream())
+                .toList());
+        long trickle = arriving.stream().mapToLong(WindowCount::records).sum() / TRICKLE_DIVISOR;
+        long records = 0;
+        for (WindowCount count : arriving) {
+            records += count.records();
+            if (records > trickle) {
+                return count.window();
+            }
+        }
+        return Long.MAX_VALUE;
     }
 }

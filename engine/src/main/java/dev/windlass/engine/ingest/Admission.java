@@ -3,11 +3,12 @@ package dev.windlass.engine.ingest;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.WindowCount;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -25,9 +26,11 @@ public final class Admission {
 
     private final NodeContext node;
     private final Supplier<List<InputLog>> logs;
-    private final NavigableMap<Long, Long> lastFedAt = new TreeMap<>();
+    private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
     private final Map<Object, Long> callsByAge = new LinkedHashMap<>();
     private long pushedBackAt = -RECENT_MILLIS;
+
+    private record Arrival(long time, List<WindowCount> input) {}
 
     /** {@code logs} gives the open input logs of this node. */
     public Admission(NodeContext node, Supplier<List<InputLog>> logs) {
@@ -62,30 +65,33 @@ public final class Admission {
         return !isPast(pushedBackAt) || callsByAge.values().stream().limit(1).anyMatch(this::isPast);
     }
 
-    public long oldestFedWindow() {
-        while (!lastFedAt.isEmpty() && isPast(lastFedAt.firstEntry().getValue())) {
-            lastFedAt.pollFirstEntry();
+    /** Returns the input that has just been admitted. */
+    public List<WindowCount> arriving() {
+        while (!recentArrivals.isEmpty() && isPast(recentArrivals.element().time())) {
+            recentArrivals.remove();
         }
-        return lastFedAt.isEmpty() ? Long.MAX_VALUE : lastFedAt.firstKey();
+        return WindowCount.merge(recentArrivals.stream()
+                .flatMap(arrival -> arrival.input().stream())
+                .toList());
     }
 
     public long backlogBytes() {
         return logs.get().stream().mapToLong(InputLog::backlogBytes).sum();
     }
 
-    /** Lets in a new record, whose earliest window is given, or throws. */
-    void admit(long window) {
+    /** Lets in a new submission, whose accepted input is given in the order of its windows, or throws. */
+    void admit(List<WindowCount> input) {
         List<InputLog> open = logs.get();
         long heap = node.settings().memoryBytes();
         if (open.stream().mapToLong(InputLog::decisionBytes).sum() > heap / HEAP_PER_DECISION_BYTE) {
             throw overloaded("holds as many idempotency keys as it can: send fewer and larger requests");
         }
-        if (window == Long.MAX_VALUE) {
+        if (input.isEmpty()) {
             return;
         }
         long firstOpen = node.view().progress().firstOpen();
         // The next window to close gets extra room, so that later ones cannot crowd out its stragglers.
-        long limit = (window == firstOpen ? 2 : 1) * (heap / HEAP_PER_BACKLOG_BYTE);
+        long limit = (input.getFirst().window() == firstOpen ? 2 : 1) * (heap / HEAP_PER_BACKLOG_BYTE);
         if (backlogBytes() > limit) {
             if (open.stream().noneMatch(log -> log.isDraining(firstOpen))) {
                 throw overloaded("is full of input for open windows, and has room again when one closes");
@@ -93,7 +99,7 @@ public final class Admission {
             notePushBack();
             throw overloaded("is full of input that is waiting to be logged or published");
         }
-        lastFedAt.put(window, node.fibers().now());
+        recentArrivals.add(new Arrival(node.fibers().now(), input));
     }
 
     private boolean isPast(long time) {

@@ -2,7 +2,7 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.protocol.Batch;
-import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.WindowCount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -39,10 +39,10 @@ public final class Backlog {
     }
 
     /** Returns the first windows before the given one, as many as a batch can hold. */
-    public List<Report.Waiting> waitingBelow(long window) {
+    public List<WindowCount> waitingBelow(long window) {
         return windows.headMap(window).entrySet().stream()
                 .limit(Batch.MAX_WINDOWS)
-                .map(entry -> new Report.Waiting(entry.getKey(), entry.getValue().records))
+                .map(entry -> new WindowCount(entry.getKey(), entry.getValue().records))
                 .toList();
     }
 

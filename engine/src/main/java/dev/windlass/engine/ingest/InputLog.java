@@ -14,6 +14,7 @@ import dev.windlass.engine.log.Span;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.WindowCount;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -176,7 +177,9 @@ public final class InputLog {
         long firstWindow = record.accepted().isEmpty()
                 ? Long.MAX_VALUE
                 : record.accepted().getFirst().window();
-        admission.admit(firstWindow);
+        admission.admit(record.accepted().stream()
+                .map(part -> new WindowCount(part.window(), part.rows().size()))
+                .toList());
 
         byte[] bytes = InputRecord.FORMAT.encode(record);
         int length = bytes.length;

@@ -3,8 +3,6 @@ package dev.windlass.engine.protocol;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.wire.Message;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,35 +34,22 @@ public record Report(
      *
      * @param accepting whether all its partitions can log input
      * @param pushingBack whether it has just refused or held up a client, for a reason that closing would not cure
-     * @param oldestFedWindow the earliest window that has just received input
+     * @param arriving the input that it has accepted in the last second
      * @param sealedBelow earlier windows are closed here, and all their input is logged and counted
      * @param waiting the first of those that have input here and are not published
      */
     public record Input(
             boolean accepting,
             boolean pushingBack,
-            long oldestFedWindow,
+            List<WindowCount> arriving,
             long sealedBelow,
-            List<Waiting> waiting,
+            List<WindowCount> waiting,
             long backlogBytes) {
         /** Returns the window before which {@link #waiting} leaves none out. */
         public long listedBelow() {
             return waiting.size() < Batch.MAX_WINDOWS
                     ? sealedBelow
                     : waiting.getLast().window() + 1;
-        }
-    }
-
-    /** How many records a node holds for a window. */
-    public record Waiting(long window, long records) {
-        /** Adds up the records of each window, and returns the first windows, as many as a batch can hold. */
-        public static List<Waiting> merge(List<Waiting> parts) {
-            Map<Long, Long> records = new TreeMap<>();
-            parts.forEach(part -> records.merge(part.window(), part.records(), Long::sum));
-            return records.entrySet().stream()
-                    .limit(Batch.MAX_WINDOWS)
-                    .map(entry -> new Waiting(entry.getKey(), entry.getValue()))
-                    .toList();
         }
     }
 

@@ -17,6 +17,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.WindowCount;
 import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
 import dev.windlass.engine.state.CarriedState;
@@ -214,9 +215,9 @@ public final class Worker {
         return new Report.Input(
                 partitions.values().stream().allMatch(Partition::isAccepting),
                 admission.isPushingBack(),
-                admission.oldestFedWindow(),
+                admission.arriving(),
                 sealedBelow,
-                Report.Waiting.merge(logs.stream()
+                WindowCount.merge(logs.stream()
                         .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
                         .toList()),
                 admission.backlogBytes());
