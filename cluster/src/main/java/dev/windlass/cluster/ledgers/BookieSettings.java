@@ -2,6 +2,8 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -10,9 +12,31 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 final class BookieSettings {
     private static final int FILE_MIB = 32;
 
+    /** RocksDB takes most options only from a file. Left to itself it would reserve 80 MB of disk and 32 threads. */
+    private static final String INDEX_OPTIONS = """
+            [DBOptions]
+            create_if_missing=true
+            allow_fallocate=false
+            max_background_jobs=2
+            max_manifest_file_size=1048576
+            info_log_level=ERROR_LEVEL
+            keep_log_file_num=2
+            stats_dump_period_sec=0
+            [CFOptions "default"]
+            compression=kLZ4Compression
+            write_buffer_size=4194304
+            max_write_buffer_number=4
+            level_compaction_dynamic_level_bytes=true
+            [TableOptions/BlockBasedTable "default"]
+            block_cache=8388608
+            cache_index_and_filter_blocks=true
+            filter_policy=rocksdb.BloomFilter:10:false
+            """;
+
     private BookieSettings() {}
 
-    static ServerConfiguration of(NodeConfig config, Path store) {
+    /** Also writes the index's options into the store, which must exist. */
+    static ServerConfiguration of(NodeConfig config, Path store) throws IOException {
         ServerConfiguration settings = new ServerConfiguration();
         settings.setBookieId(Peers.bookieOf(config.id()).getId());
         settings.setBookiePort(config.self().port(Port.BOOKIE));
@@ -38,19 +62,22 @@ final class BookieSettings {
         settings.setProperty("journalPreAllocSizeMB", 4);
         settings.setJournalMaxMemorySizeMb(32);
         settings.setJournalWriteBufferSizeKB(256);
+        settings.setJournalRemovePagesFromCache(false);
 
         settings.setLedgerDirNames(new String[] {store.resolve("entries").toString()});
         settings.setEntryLogSizeLimit((long) FILE_MIB << 20);
         settings.setEntryLogFilePreAllocationEnabled(false);
         settings.setFlushInterval(2_000);
+        settings.setReadBufferBytes(64 << 10);
+        settings.setWriteBufferBytes(256 << 10);
         settings.setProperty("dbStorage_writeCacheMaxSizeMb", 32);
         // The operating system caches reads. A cache here would also keep serving a damaged entry after its repair.
         settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 0);
         settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
-        settings.setProperty("dbStorage_rocksDB_blockCacheSize", 8 << 20);
-        settings.setProperty("dbStorage_rocksDB_blockSize", 8 << 10);
-        settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
-        settings.setProperty("dbStorage_rocksDB_logLevel", "error");
+        String indexOptions =
+                Files.writeString(store.resolve("index.ini"), INDEX_OPTIONS).toString();
+        settings.setEntryLocationRocksdbConf(indexOptions);
+        settings.setLedgerMetadataRocksdbConf(indexOptions);
 
         settings.setGcWaitTime(2_000);
         settings.setGcOverreplicatedLedgerWaitTime(0, TimeUnit.SECONDS);

@@ -128,7 +128,7 @@ final class BookieSupervisor implements AutoCloseable {
      */
     private void setStoreAside(Set<Long> held) throws IOException, InterruptedException {
         for (long ledgerId : held) {
-            Futures.awaitUnlessDeleted(client.open(ledgerId, true));
+            Futures.awaitUnlessDeleted(client.seal(ledgerId));
         }
         directory.setStoreAside();
         failures = 0;
@@ -141,7 +141,7 @@ final class BookieSupervisor implements AutoCloseable {
         Repairer repairer = new Repairer(peers, catalog, client, held);
         LocalBookie bookie = new LocalBookie();
         try {
-            directory.loadNativeLibrary();
+            directory.loadNativeLibraries();
             repairer.start(bookie.start(peers.config(), directory.store(), catalog, space, repairer::suspect));
             run = new Run(bookie, repairer);
         } catch (IOException | InterruptedException | RuntimeException e) {

@@ -109,9 +109,8 @@ final class Catalog implements AutoCloseable {
             List<Op> changes = new ArrayList<>();
             changes.add(Op.setData(recordPath(ledgerId), LedgerRecords.encode(annotated), version));
             changes.addAll(indexNewHolders(metadata, annotated));
-            Collection<Integer> asked = LedgerRecords.endsRecovery(metadata)
-                    ? Peers.nodesOf(metadata.getAllEnsembles().lastEntry().getValue())
-                    : check;
+            Collection<Integer> asked =
+                    LedgerRecords.endsRecovery(metadata) ? LedgerRecords.lastNodes(metadata) : check;
             asked.forEach(node -> changes.add(createOp(indexPath(node, ledgerId) + "." + version, new byte[0])));
             try {
                 zooKeeper.multi(changes);

@@ -26,7 +26,6 @@ final class ClientSettings {
 
         // Sealing needs two of three bookies, so it waits for no single one and needs no spare.
         settings.setDelayEnsembleChange(true);
-        settings.setEnableParallelRecoveryRead(true);
         settings.setRecoveryReadBatchSize(16);
 
         // These limits are generous, because a whole cluster may be slow. StallWatch leaves one bookie much sooner.

@@ -10,6 +10,7 @@ import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.client.api.OpenBuilder;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.client.api.WriteHandle;
@@ -21,16 +22,16 @@ import org.apache.bookkeeper.versioning.Versioned;
 /** BookKeeper's client, narrowed to what the store does with it. */
 final class LedgerClient implements AutoCloseable {
     private static final int BATCH_ENTRIES = 4_096;
-    private static final int BATCH_BYTES = 4 << 20;
+    private static final int BATCH_BYTES = 3 << 20;
 
-    private final int copies;
+    private final Peers peers;
     private final Catalog catalog;
     private final BookKeeper bookKeeper;
     private final BookieClientImpl bookies;
     private final StallWatch stallWatch;
 
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
-        copies = peers.copies();
+        this.peers = peers;
         this.catalog = catalog;
         try {
             bookKeeper = new BookKeeper(ClientSettings.of(peers, catalog));
@@ -49,23 +50,26 @@ final class LedgerClient implements AutoCloseable {
     CompletableFuture<WriteHandle> create() {
         return bookKeeper
                 .newCreateLedgerOp()
-                .withEnsembleSize(copies)
-                .withWriteQuorumSize(copies)
-                .withAckQuorumSize(copies)
+                .withEnsembleSize(peers.copies())
+                .withWriteQuorumSize(peers.copies())
+                .withAckQuorumSize(peers.copies())
                 .withDigestType(Entries.CHECKSUM)
                 .withPassword(new byte[0])
                 .execute();
     }
 
-    /** Opens a ledger, sealing it first if asked. Such a handle holds nothing that needs closing. */
-    CompletableFuture<ReadHandle> open(long ledgerId, boolean seal) {
-        return bookKeeper
-                .newOpenLedgerOp()
-                .withLedgerId(ledgerId)
-                .withRecovery(seal)
-                .withDigestType(Entries.CHECKSUM)
-                .withPassword(new byte[0])
-                .execute();
+    /** Opens a ledger as it is. A handle for reading holds nothing that needs closing. */
+    CompletableFuture<ReadHandle> open(long ledgerId) {
+        return opening(ledgerId).withRecovery(false).execute();
+    }
+
+    CompletableFuture<ReadHandle> seal(long ledgerId) {
+        return catalog.read(ledgerId).thenCompose(record -> {
+            if (!record.getValue().isClosed()) {
+                LedgerRecords.lastNodes(record.getValue()).forEach(this::callRoll);
+            }
+            return opening(ledgerId).withRecovery(true).execute();
+        });
     }
 
     /** Returns a ledger's record, having sealed it if that is the only way to learn what a node should hold of it. */
@@ -74,7 +78,7 @@ final class LedgerClient implements AutoCloseable {
         if (!LedgerRecords.holdsOpenEnd(record.getValue(), node)) {
             return record;
         }
-        Futures.await(open(ledgerId, true));
+        Futures.await(seal(ledgerId));
         return Futures.await(catalog.read(ledgerId));
     }
 
@@ -88,7 +92,7 @@ final class LedgerClient implements AutoCloseable {
 
     /** Copies confirmed entries, from {@code first} up to {@code end}, to one bookie. It waits until they are synced. */
     void copy(long ledgerId, long first, long end, int toNode) throws IOException, InterruptedException {
-        ReadHandle ledger = Futures.await(open(ledgerId, false));
+        ReadHandle ledger = Futures.await(open(ledgerId));
         long next = first;
         while (next < end) {
             List<Entry> batch = Futures.await(readSome(ledger, next, end));
@@ -137,6 +141,35 @@ final class LedgerClient implements AutoCloseable {
         }
     }
 
+    private OpenBuilder opening(long ledgerId) {
+        return bookKeeper
+                .newOpenLedgerOp()
+                .withLedgerId(ledgerId)
+                .withDigestType(Entries.CHECKSUM)
+                .withPassword(new byte[0]);
+    }
+
+    /**
+     * Sealing asks the bookies in turn whether an entry exists, and would wait out a paused one. A bookie answers this
+     * question before the fence that follows it, so the two that are fenced first are then asked first.
+     */
+    private void callRoll(int node) {
+        peers.asked(node);
+        bookies.readEntry(
+                Peers.bookieOf(node),
+                Entries.PROBE_LEDGER_ID,
+                1,
+                (code, _, _, _, _) -> {
+                    if (code == BKException.Code.NoSuchLedgerExistsException
+                            || code == BKException.Code.NoSuchEntryException) {
+                        peers.answered(node);
+                    }
+                },
+                null,
+                BookieProtocol.FLAG_HIGH_PRIORITY);
+    }
+
+    /** Writes to a bookie, and so finds a disk that hangs as well as a process that does. */
     private CompletableFuture<Void> probe(int node) {
         return store(node, Entries.PROBE_LEDGER_ID, new Entry(0, 0, new byte[0]));
     }

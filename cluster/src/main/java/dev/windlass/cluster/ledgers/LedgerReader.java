@@ -26,7 +26,7 @@ class LedgerReader implements Ledgers.Reader {
     }
 
     static CompletableFuture<Ledgers.Reader> seal(LedgerClient client, long ledgerId) {
-        return client.open(ledgerId, true)
+        return client.seal(ledgerId)
                 .thenCompose(handle -> handle.getLastAddConfirmed() < 0
                         ? failedFuture(new IOException("Ledger " + ledgerId + " has lost its entries"))
                         : completedFuture(new LedgerReader(client, handle)));
@@ -66,7 +66,7 @@ class LedgerReader implements Ledgers.Reader {
 
     private CompletableFuture<List<Entry>> readSome(long first, long end) {
         return client.readSome(latest, first, end)
-                .exceptionallyCompose(_ -> client.open(id(), false).thenCompose(reopened -> {
+                .exceptionallyCompose(_ -> client.open(id()).thenCompose(reopened -> {
                     latest = reopened;
                     return client.readSome(reopened, first, end);
                 }));

@@ -85,10 +85,14 @@ final class LedgerRecords {
         return metadata.isClosed() && metadata.getCustomMetadata().containsKey(RECOVERING);
     }
 
+    /** Returns the nodes of the last fragment. */
+    static List<Integer> lastNodes(LedgerMetadata metadata) {
+        return Peers.nodesOf(metadata.getAllEnsembles().lastEntry().getValue());
+    }
+
     /** Tells whether a node should hold entries at the end of a ledger whose end is not known yet. */
     static boolean holdsOpenEnd(LedgerMetadata metadata, int node) {
-        return !metadata.isClosed()
-                && metadata.getAllEnsembles().lastEntry().getValue().contains(Peers.bookieOf(node));
+        return !metadata.isClosed() && lastNodes(metadata).contains(node);
     }
 
     /** Returns the fragments that a node should hold, except for one that is still being written. */

@@ -79,7 +79,6 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
 
     @Override
     public List<Integer> nodes() {
-        return Peers.nodesOf(
-                handle.getLedgerMetadata().getAllEnsembles().lastEntry().getValue());
+        return LedgerRecords.lastNodes(handle.getLedgerMetadata());
     }
 }

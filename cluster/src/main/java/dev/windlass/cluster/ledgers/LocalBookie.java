@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -35,11 +36,9 @@ final class LocalBookie implements AutoCloseable {
     /** Replays the journal and starts to serve. Must be closed also if it fails. */
     GuardedBookie start(NodeConfig config, Path store, Catalog catalog, DiskSpace space, LongConsumer onDamage)
             throws IOException, InterruptedException {
+        DurableFiles.createDirectories(store);
         ServerConfiguration settings = BookieSettings.of(config, store);
-        for (File directory : new File[] {settings.getJournalDirs()[0], settings.getLedgerDirs()[0]}) {
-            DurableFiles.createDirectories(
-                    BookieImpl.getCurrentDirectory(directory).toPath());
-        }
+        createLayout(settings);
         LedgerDirsManager directories = new LedgerDirsManager(settings, settings.getLedgerDirs(), new NeverFull());
         LiveLedgers live = new LiveLedgers(catalog, config.id(), storage);
         storage.initialize(settings, live, directories, directories, NullStatsLogger.INSTANCE, ALLOCATOR);
@@ -74,6 +73,20 @@ final class LocalBookie implements AutoCloseable {
             bookie.shutdown();
         }
         storage.shutdown();
+    }
+
+    private static void createLayout(ServerConfiguration settings) throws IOException {
+        Path journal =
+                BookieImpl.getCurrentDirectory(settings.getJournalDirs()[0]).toPath();
+        Path entries =
+                BookieImpl.getCurrentDirectory(settings.getLedgerDirs()[0]).toPath();
+        DurableFiles.createDirectories(journal);
+        DurableFiles.createDirectories(entries);
+        // Without this mark of where to replay the journal from, BookKeeper logs an error and assumes the start.
+        Path mark = entries.resolve("lastMark");
+        if (Files.notExists(mark)) {
+            Files.write(mark, new byte[2 * Long.BYTES]);
+        }
     }
 
     /** {@link DiskSpace} decides when the disk is full. */

@@ -30,6 +30,7 @@ final class Peers {
     private final Duration giveUpAfter;
     private final LongSupplier clockNanos;
     private final Map<Integer, Long> avoidedSinceNanos = new HashMap<>();
+    private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
     private final Map<Integer, Long> failedAtNanos = new HashMap<>();
 
     Peers(NodeConfig config, Duration giveUpAfter, LongSupplier clockNanos) {
@@ -78,8 +79,24 @@ final class Peers {
         failedAtNanos.put(node, clockNanos.getAsLong());
     }
 
-    synchronized boolean isAvoided(int node) {
-        return avoidedSinceNanos.containsKey(node);
+    /** Notes that a bookie has been asked a question that a running one answers at once. */
+    synchronized void asked(int node) {
+        silentSinceNanos.putIfAbsent(node, clockNanos.getAsLong());
+    }
+
+    synchronized void answered(int node) {
+        silentSinceNanos.remove(node);
+    }
+
+    /** Orders nodes by how likely they are to answer a read quickly. Equally good ones keep their order. */
+    synchronized List<Integer> inReadOrder(List<Integer> nodes) {
+        long now = clockNanos.getAsLong();
+        return nodes.stream()
+                .sorted(Comparator.comparing(this::isAvoided)
+                        .thenComparingLong(node -> now - silentSinceNanos.getOrDefault(node, now))
+                        .thenComparing(node -> failedWithin(node, SUSPECT_FOR))
+                        .thenComparing(node -> node != self()))
+                .toList();
     }
 
     synchronized boolean isHealthy(int node) {
@@ -113,6 +130,10 @@ final class Peers {
                 .min(Comparator.comparing(this::isAvoided)
                         .thenComparing(node -> usedHosts.contains(hostOf(node)))
                         .thenComparing(node -> failedWithin(node, SUSPECT_FOR)));
+    }
+
+    private boolean isAvoided(int node) {
+        return avoidedSinceNanos.containsKey(node);
     }
 
     private IntStream allNodes() {

@@ -2,7 +2,6 @@ package dev.windlass.cluster.ledgers;
 
 import io.netty.util.HashedWheelTimer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,16 +63,14 @@ final class Placement implements EnsemblePlacementPolicy {
         return PlacementResult.of(Peers.bookieOf(chosen), PlacementPolicyAdherence.MEETS_STRICT);
     }
 
-    /** Reads from healthy bookies first, and among them from this node's own. */
     @Override
     public WriteSet reorderReadSequence(List<BookieId> ensemble, BookiesHealthInfo health, WriteSet order) {
-        int[] ranks = Peers.nodesOf(ensemble).stream().mapToInt(this::readRank).toArray();
-        List<Integer> sorted = IntStream.range(0, order.size())
-                .mapToObj(order::get)
-                .sorted(Comparator.comparingInt(position -> ranks[position]))
-                .toList();
+        List<Integer> nodes = Peers.nodesOf(ensemble);
+        List<Integer> sorted = peers.inReadOrder(IntStream.range(0, order.size())
+                .mapToObj(i -> nodes.get(order.get(i)))
+                .toList());
         for (int i = 0; i < sorted.size(); i++) {
-            order.set(i, sorted.get(i));
+            order.set(i, nodes.indexOf(sorted.get(i)));
         }
         return order;
     }
@@ -96,12 +93,5 @@ final class Placement implements EnsemblePlacementPolicy {
 
     private int choose(List<Integer> holders, List<Integer> excluded) throws BKNotEnoughBookiesException {
         return peers.choose(holders, excluded).orElseThrow(BKNotEnoughBookiesException::new);
-    }
-
-    private int readRank(int node) {
-        if (!peers.isHealthy(node)) {
-            return peers.isAvoided(node) ? 3 : 2;
-        }
-        return node == peers.self() ? 0 : 1;
     }
 }

@@ -1,9 +1,12 @@
 package dev.windlass.cluster.ledgers;
 
+import com.scurrilous.circe.checksum.Crc32cIntChecksum;
 import dev.windlass.cluster.disk.DurableFiles;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.bookkeeper.common.util.nativelib.NativeUtils;
 import org.rocksdb.NativeLibraryLoader;
 
 /**
@@ -52,12 +55,12 @@ final class StoreDirectory {
         return root.resolve("damaged");
     }
 
-    /** RocksDB would unpack its library into the temporary directory, and leave it there when the node is killed. */
-    void loadNativeLibrary() throws IOException {
+    /** The libraries would unpack themselves into the temporary directory, and stay there when the node is killed. */
+    void loadNativeLibraries() throws IOException {
         Path directory = root.resolve("native");
         Files.createDirectories(directory);
         try {
-            NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            unpackAndLoad(directory.toString());
         } finally {
             DurableFiles.deleteTree(directory);
         }
@@ -74,5 +77,12 @@ final class StoreDirectory {
 
     void discardDamagedStore() throws IOException {
         DurableFiles.deleteTree(damaged());
+    }
+
+    private static synchronized void unpackAndLoad(String directory) throws IOException {
+        System.setProperty(NativeUtils.TEMP_WORKDIR_PROPERTY_NAME, directory);
+        // The first checksum loads its library.
+        Crc32cIntChecksum.computeChecksum(Unpooled.wrappedBuffer(new byte[1]));
+        NativeLibraryLoader.getInstance().loadLibrary(directory);
     }
 }

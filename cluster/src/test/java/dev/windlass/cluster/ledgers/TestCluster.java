@@ -7,6 +7,7 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.engine.platform.Ledgers;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -24,9 +25,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 
@@ -130,6 +133,13 @@ final class TestCluster implements AutoCloseable {
         IntStream.of(ids).mapToObj(nodes::remove).toList().parallelStream().forEach(BookKeeperLedgers::close);
     }
 
+    void stopAllBut(int survivor) {
+        stop(nodes.keySet().stream()
+                .mapToInt(Integer::intValue)
+                .filter(node -> node != survivor)
+                .toArray());
+    }
+
     /** Starts nodes as processes of their own, which can be killed and paused. */
     void spawn(int... ids) throws IOException {
         Files.createDirectories(temporaryDirectory());
@@ -191,10 +201,22 @@ final class TestCluster implements AutoCloseable {
         Files.move(root.resolve("backup-" + node), dataDir(node));
     }
 
-    List<Path> files(int node) throws IOException {
-        try (Stream<Path> paths = Files.walk(dataDir(node))) {
-            return paths.filter(Files::isRegularFile).sorted().toList();
-        }
+    /** Lists a node's files, also while it deletes some. */
+    List<Path> files(int node) {
+        return FileUtils.listFiles(dataDir(node).toFile(), null, true).stream()
+                .map(File::toPath)
+                .sorted()
+                .toList();
+    }
+
+    /** Creates a ledger, trying again as the engine does. */
+    Ledgers.Writer awaitCreate(int node) throws Exception {
+        AtomicReference<Ledgers.Writer> created = new AtomicReference<>();
+        await("a ledger can be created", () -> {
+            created.set(node(node).create().exceptionally(_ -> null).join());
+            return created.get() != null;
+        });
+        return created.get();
     }
 
     void awaitComplete() throws Exception {

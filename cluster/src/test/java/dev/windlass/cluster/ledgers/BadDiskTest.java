@@ -1,0 +1,193 @@
+package dev.windlass.cluster.ledgers;
+
+import static dev.windlass.cluster.ledgers.Samples.append;
+import static dev.windlass.cluster.ledgers.Samples.assertHolds;
+import static dev.windlass.cluster.ledgers.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.engine.platform.Ledgers.Copies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.BKException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Empty, old, damaged and full disks. With three nodes, every node has a copy of every ledger. */
+class BadDiskTest {
+    private TestCluster cluster;
+
+    enum Damage {
+        EMPTIED(_ -> new byte[0]),
+        TRUNCATED(bytes -> Arrays.copyOf(bytes, bytes.length / 2)),
+        BITS_FLIPPED(Damage::flipBits);
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final UnaryOperator<byte[]> change;
+
+        Damage(UnaryOperator<byte[]> change) {
+            this.change = change;
+        }
+
+        void applyTo(Path file) throws IOException {
+            Files.write(file, change.apply(Files.readAllBytes(file)));
+        }
+
+        private static byte[] flipBits(byte[] bytes) {
+            SplittableRandom random = new SplittableRandom(1);
+            for (int flips = 0; flips < Math.min(bytes.length, 20); flips++) {
+                bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
+            }
+            return bytes;
+        }
+    }
+
+    @BeforeEach
+    void start(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(root, 3).startAll();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldOrEmptyDiskCutsNoLedgerShortWhileAnotherNodeIsDown(boolean empty) throws Exception {
+        cluster.stop(2);
+        cluster.backUp(2);
+        cluster.start(2);
+        List<Long> ledgers =
+                Stream.generate(() -> write(cluster.node(0), 12).id()).limit(40).toList();
+        cluster.stop(0, 1, 2);
+        if (empty) {
+            cluster.wipe(2);
+        } else {
+            cluster.rollBack(2);
+        }
+
+        cluster.start(2);
+        assertThatThrownBy(cluster.node(2).seal(ledgers.getFirst())::join).hasCauseInstanceOf(BKException.class);
+        assertThat(cluster.node(2).copies()).isEqualTo(Copies.REPAIRING);
+        cluster.start(1);
+        ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 12));
+
+        assertNodeTwoAloneHolds(ledgers, 12);
+    }
+
+    @Test
+    void aSealedLedgersWriterIsRefusedEvenIfEveryBookieHasForgottenTheSeal() throws Exception {
+        Ledgers.Writer sealed = write(cluster.node(0), 5);
+        Ledgers.Writer deleted = write(cluster.node(0), 5);
+        cluster.node(1).seal(sealed.id()).join();
+        cluster.node(1).delete(deleted.id()).join();
+
+        // Two nodes lose their disks. The third has not fenced the deleted ledger at all.
+        cluster.stop(1, 2);
+        cluster.wipe(1);
+        cluster.wipe(2);
+        cluster.start(1, 2);
+
+        assertThatThrownBy(sealed.append(new byte[1])::join).hasMessageContaining("Fenced");
+        assertThatThrownBy(deleted.append(new byte[1])::join).hasMessageContaining("Fenced");
+        assertHolds(cluster.node(1).seal(sealed.id()).join(), 5);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aStoreWhoseFilesAreAllDamagedIsRefilled(Damage damage) throws Exception {
+        List<Long> ledgers = List.of(
+                write(cluster.node(0), 60).id(), write(cluster.node(1), 60).id());
+        cluster.stop(2);
+        for (Path file : cluster.files(2)) {
+            damage.applyTo(file);
+        }
+        cluster.start(2);
+
+        assertNodeTwoAloneHolds(ledgers, 60);
+        TestCluster.await(
+                "the damaged store is gone",
+                () -> Files.notExists(cluster.dataDir(2).resolve("ledgers/damaged")));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damagedEntriesAreNeverReturnedAndAreFetchedAgain(Damage damage) throws Exception {
+        List<Long> ledgers = List.of(
+                write(cluster.node(0), 60).id(), write(cluster.node(1), 60).id());
+        cluster.stop(2);
+        cluster.start(2);
+        cluster.awaitComplete();
+
+        // The node is running, and reads from its own bookie first.
+        List<Path> entryLogs = cluster.files(2).stream()
+                .filter(file -> file.toString().matches(".*/current/[0-9a-f]+\\.log"))
+                .toList();
+        assertThat(entryLogs).isNotEmpty();
+        for (Path file : entryLogs) {
+            damage.applyTo(file);
+        }
+        ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 60));
+
+        assertNodeTwoAloneHolds(ledgers, 60);
+    }
+
+    @Test
+    void aFullDiskRefusesWritesButServesReadsAndCarriesOnOnceThereIsRoom() throws Exception {
+        Ledgers.Writer writer = write(cluster.node(0), 10);
+        Ledgers.Writer idle = write(cluster.node(0), 10);
+        cluster.setFull(1, true);
+
+        assertThat(cluster.node(1).copies()).isEqualTo(Copies.DISK_FULL);
+        assertThatThrownBy(writer.append(new byte[1])::join).hasMessageContaining("NotEnoughBookies");
+        assertThatThrownBy(cluster.node(2).create()::join).hasMessageContaining("NotEnoughBookies");
+        cluster.setFull(0, true);
+        cluster.setFull(2, true);
+        assertHolds(cluster.node(1).seal(idle.id()).join(), 10);
+
+        List.of(0, 1, 2).forEach(node -> cluster.setFull(node, false));
+        assertHolds(append(cluster.awaitCreate(0), 10), 10);
+        cluster.awaitComplete();
+    }
+
+    @Test
+    void aStoreThatTheCatalogDoesNotDescribeIsRefusedAndLeftAlone(@TempDir Path otherRoot) throws Exception {
+        write(cluster.node(0), 10);
+        cluster.stop(2);
+        try (TestCluster other = new TestCluster(otherRoot, 3)) {
+            Files.move(cluster.dataDir(2), other.dataDir(2));
+            List<Path> files = other.files(2);
+
+            assertThatThrownBy(() -> other.open(2)).hasMessageContaining("not in this cluster's catalog");
+            assertThat(other.files(2)).isEqualTo(files);
+        }
+    }
+
+    @Test
+    void aNewerStoreIsRefused() throws Exception {
+        cluster.stop(2);
+        Files.createDirectory(cluster.dataDir(2).resolve("ledgers/store-2"));
+
+        assertThatThrownBy(() -> cluster.open(2)).hasMessageContaining("newer version");
+    }
+
+    /** Takes the node at its word that its copies are complete, and removes all others. */
+    private void assertNodeTwoAloneHolds(List<Long> ledgers, int entries) throws Exception {
+        cluster.awaitComplete();
+        cluster.stopAllBut(2);
+        ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), entries));
+    }
+}

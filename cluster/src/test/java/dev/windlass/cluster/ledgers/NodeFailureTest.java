@@ -1,0 +1,162 @@
+package dev.windlass.cluster.ledgers;
+
+import static dev.windlass.cluster.ledgers.Samples.append;
+import static dev.windlass.cluster.ledgers.Samples.assertHolds;
+import static dev.windlass.cluster.ledgers.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.engine.platform.Ledgers;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that are killed, paused or gone for good, and a ZooKeeper that goes away. */
+class NodeFailureTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void appendsAndSealsGoOnWhileABookieIsPausedOrKilled() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 5)) {
+            cluster.spawn(3, 4);
+            cluster.start(0, 1, 2);
+            cluster.node(0).avoid(Set.of(1, 2));
+            Ledgers.Writer writer = write(cluster.node(0), 20);
+            Ledgers.Writer abandoned = write(cluster.node(0), 20);
+            assertThat(cluster.holders(writer.id())).containsExactlyInAnyOrder(0, 3, 4);
+            cluster.node(0).avoid(Set.of());
+
+            cluster.signal(3, "STOP");
+            assertHolds(cluster.node(1).seal(abandoned.id()).join(), 20);
+            append(writer, 20);
+            assertThat(cluster.holders(writer.id())).doesNotContain(3);
+
+            cluster.kill(4);
+            append(writer, 20);
+            assertThat(cluster.holders(writer.id())).containsExactlyInAnyOrder(0, 1, 2);
+            assertHolds(cluster.node(2).seal(writer.id()).join(), 60);
+            assertThat(cluster.temporaryDirectory()).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void withNoSpareBookieAPausedOneIsWaitedFor() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3)) {
+            cluster.spawn(2);
+            cluster.start(0, 1);
+            Ledgers.Writer writer = write(cluster.node(0), 5);
+
+            cluster.signal(2, "STOP");
+            var append = writer.append(Samples.entry(writer.id(), 5));
+            Thread.sleep(2_000);
+            assertThat(append).as("two copies are not enough").isNotDone();
+            cluster.signal(2, "CONT");
+
+            append.join();
+            assertHolds(writer, 6);
+        }
+    }
+
+    @Test
+    void confirmedEntriesSurviveKillingTheBookiesInTheMiddleOfWrites() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4)) {
+            cluster.spawn(0, 1, 2);
+            cluster.start(3);
+            cluster.setFull(3, true);
+            Ledgers.Writer writer = append(cluster.awaitCreate(3), 30);
+            var last = writer.append(Samples.entry(writer.id(), 30));
+            for (int index = 31; index < 2_000; index++) {
+                last = writer.append(Samples.entry(writer.id(), index));
+            }
+            TestCluster.await("some entries are confirmed", () -> writer.size() > 100);
+            cluster.kill(0, 1, 2);
+            last.exceptionally(_ -> null).join();
+            int confirmed = writer.size();
+
+            cluster.setFull(3, false);
+            cluster.start(0, 1, 2);
+            Ledgers.Reader reader = cluster.node(0).seal(writer.id()).join();
+            assertThat(reader.size()).isGreaterThanOrEqualTo(confirmed);
+            assertHolds(reader, reader.size());
+            cluster.awaitComplete();
+        }
+    }
+
+    @Test
+    void theCopiesOfANodeThatStaysAwayAreMadeAgainAlsoInOpenLedgers() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
+            cluster.node(0).avoid(Set.of(3));
+            Ledgers.Writer closed = write(cluster.node(0), 30);
+            Ledgers.Writer idle = write(cluster.node(0), 30);
+            Ledgers.Writer busy = write(cluster.node(0), 15);
+            Ledgers.Reader openedBefore = cluster.node(3).seal(closed.id()).join();
+            cluster.node(0).avoid(Set.of());
+
+            cluster.stop(2);
+            append(busy, 10);
+            List.of(0, 1, 3).forEach(node -> cluster.node(node).avoid(Set.of(2)));
+            for (Ledgers.Writer ledger : List.of(closed, idle, busy)) {
+                TestCluster.await(
+                        "node 2 holds nothing",
+                        () -> cluster.record(ledger.id()).getAllEnsembles().values().stream()
+                                .noneMatch(ensemble -> ensemble.contains(Peers.bookieOf(2))));
+            }
+            append(busy, 5);
+            cluster.node(1).seal(busy.id()).join();
+
+            cluster.awaitComplete();
+            cluster.stopAllBut(3);
+            assertHolds(openedBefore, 30);
+            assertHolds(cluster.node(3).seal(idle.id()).join(), 30);
+            assertHolds(cluster.node(3).seal(busy.id()).join(), 30);
+        }
+    }
+
+    @Test
+    void theStoreOutlivesZooKeepersOutageAndItsSessions() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            Ledgers.Writer writer = write(cluster.node(0), 10);
+
+            cluster.stopZooKeeper();
+            append(writer, 10);
+            assertThatThrownBy(cluster.node(1).create()::join).hasCauseInstanceOf(Exception.class);
+            cluster.startZooKeeper();
+            assertHolds(append(cluster.awaitCreate(1), 10), 10);
+
+            cluster.expireSessions();
+            assertHolds(append(cluster.awaitCreate(2), 10), 10);
+            assertHolds(cluster.node(1).seal(writer.id()).join(), 20);
+            cluster.awaitComplete();
+        }
+    }
+
+    @Test
+    void deletingLedgersFreesTheirDiskSpaceAndMetadata() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            int znodesWhenEmpty = cluster.znodes();
+            Ledgers.Writer kept = cluster.node(0).create().join();
+            List<Long> deleted = new ArrayList<>();
+            // About 200 MB, with the entries that are kept spread through every file.
+            for (int round = 0; round < 20; round++) {
+                append(kept, 10);
+                deleted.add(write(cluster.node(1), 1_000).id());
+            }
+            assertThat(bytesOf(cluster.files(2))).isGreaterThan(150L << 20);
+            deleted.forEach(ledgerId -> cluster.node(2).delete(ledgerId).join());
+
+            // What is left is the journal and the entry log that are being written.
+            TestCluster.await("space is freed", () -> bytesOf(cluster.files(2)) < 90L << 20);
+            assertHolds(kept, 200);
+            cluster.node(0).delete(kept.id()).join();
+            assertThat(cluster.znodes()).isEqualTo(znodesWhenEmpty);
+        }
+    }
+
+    private static long bytesOf(List<Path> files) {
+        return files.stream().mapToLong(file -> file.toFile().length()).sum();
+    }
+}
