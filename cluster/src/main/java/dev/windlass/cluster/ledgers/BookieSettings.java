@@ -10,8 +10,6 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 
 /** How a bookie is set up: small, since it shares its process with the engine, and quick to free space. */
 final class BookieSettings {
-    private static final int FILE_MIB = 32;
-
     /** RocksDB takes most options only from a file. Left to itself it would reserve 80 MB of disk and 32 threads. */
     private static final String INDEX_OPTIONS = """
             [DBOptions]
@@ -36,7 +34,7 @@ final class BookieSettings {
     private BookieSettings() {}
 
     /** Also writes the index's options into the store, which must exist. */
-    static ServerConfiguration of(NodeConfig config, Path store) throws IOException {
+    static ServerConfiguration of(NodeConfig config, Path store, long fileMib) throws IOException {
         ServerConfiguration settings = new ServerConfiguration();
         settings.setBookieId(Peers.bookieOf(config.id()).getId());
         settings.setBookiePort(config.self().port(Port.BOOKIE));
@@ -57,15 +55,15 @@ final class BookieSettings {
 
         settings.setJournalDirName(store.resolve("journal").toString());
         settings.setJournalFlushWhenQueueEmpty(true);
-        settings.setMaxJournalSizeMB(FILE_MIB);
+        settings.setMaxJournalSizeMB(fileMib);
         settings.setMaxBackupJournals(0);
-        settings.setProperty("journalPreAllocSizeMB", 4);
+        settings.setProperty("journalPreAllocSizeMB", 2);
         settings.setJournalMaxMemorySizeMb(32);
         settings.setJournalWriteBufferSizeKB(256);
         settings.setJournalRemovePagesFromCache(false);
 
         settings.setLedgerDirNames(new String[] {store.resolve("entries").toString()});
-        settings.setEntryLogSizeLimit((long) FILE_MIB << 20);
+        settings.setEntryLogSizeLimit(fileMib << 20);
         settings.setEntryLogFilePreAllocationEnabled(false);
         settings.setFlushInterval(2_000);
         settings.setReadBufferBytes(64 << 10);
@@ -85,6 +83,9 @@ final class BookieSettings {
         settings.setMinorCompactionInterval(0);
         settings.setMajorCompactionInterval(4);
         settings.setMajorCompactionThreshold(0.5);
+        // The default, 1,000 entries a second, takes minutes to free one file of small entries.
+        settings.setIsThrottleByBytes(true);
+        settings.setCompactionRateByBytes(64 << 20);
         return settings;
     }
 }

@@ -1,14 +1,19 @@
 package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.Port;
+import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.platform.Ledgers.Copies;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,8 +21,8 @@ import org.slf4j.LoggerFactory;
 final class BookieSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BookieSupervisor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration HOPELESS_INTERVAL = Duration.ofSeconds(3);
     private static final int FAILURES_BEFORE_SETTING_ASIDE = 3;
-    private static final Duration FORGET_FAILURES_AFTER = Duration.ofMinutes(10);
 
     private final Peers peers;
     private final Catalog catalog;
@@ -27,9 +32,11 @@ final class BookieSupervisor implements AutoCloseable {
     private final Thread thread =
             Thread.ofPlatform().name("bookie-supervisor").daemon().unstarted(this::supervise);
     private final CountDownLatch closed = new CountDownLatch(1);
+    private final RareLog waiting = new RareLog(LOG);
     private volatile @Nullable Run run;
+
+    /** How many times in a row the store has failed for a reason other than a full disk. */
     private int failures;
-    private long lastFailureNanos;
 
     private record Run(LocalBookie bookie, Repairer repairer) {}
 
@@ -44,7 +51,7 @@ final class BookieSupervisor implements AutoCloseable {
     /** Starts the bookie, or leaves that for later if there is hope: room may be freed, or other nodes have copies. */
     void start() throws IOException, InterruptedException {
         requireFreePort();
-        Set<Long> held = awaitHeldLedgers();
+        Set<Long> held = Futures.awaitZooKeeper(this::heldLedgers);
         try {
             startRun(held);
         } catch (IOException | RuntimeException e) {
@@ -77,7 +84,7 @@ final class BookieSupervisor implements AutoCloseable {
 
     private void supervise() {
         try {
-            while (!closed.await(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+            while (!closed.await(pause().toMillis(), TimeUnit.MILLISECONDS)) {
                 Run current = run;
                 if (current != null) {
                     check(current);
@@ -92,6 +99,10 @@ final class BookieSupervisor implements AutoCloseable {
         }
     }
 
+    private Duration pause() {
+        return run == null && failures > FAILURES_BEFORE_SETTING_ASIDE ? HOPELESS_INTERVAL : CHECK_INTERVAL;
+    }
+
     private void check(Run current) {
         try {
             current.bookie().requireHealthy();
@@ -100,6 +111,10 @@ final class BookieSupervisor implements AutoCloseable {
             }
         } catch (IOException e) {
             noteFailure(e);
+            if (isIndexCorrupt(e)) {
+                // Such a store would open again, and fail again at its next compaction.
+                failures = FAILURES_BEFORE_SETTING_ASIDE;
+            }
             stopRun();
         }
     }
@@ -107,13 +122,13 @@ final class BookieSupervisor implements AutoCloseable {
     private void restart() throws InterruptedException {
         Set<Long> held;
         try {
-            held = heldLedgers();
-            if (failures >= FAILURES_BEFORE_SETTING_ASIDE && canSealWithoutThisNode()) {
-                setStoreAside(held);
-            }
+            held = Futures.await(heldLedgers());
         } catch (IOException e) {
-            LOG.debug("The bookie must wait for other nodes before it starts again", e);
+            waiting.warn("The bookie cannot start again until ZooKeeper answers: " + e.getMessage());
             return;
+        }
+        if (failures >= FAILURES_BEFORE_SETTING_ASIDE && canSealWithoutThisNode()) {
+            trySettingStoreAside(held);
         }
         try {
             startRun(held);
@@ -126,11 +141,16 @@ final class BookieSupervisor implements AutoCloseable {
      * The other nodes must first fix the end of every ledger. If two bookies emptied their stores while a ledger was
      * open, they would outvote the third and cut it short.
      */
-    private void setStoreAside(Set<Long> held) throws IOException, InterruptedException {
-        for (long ledgerId : held) {
-            Futures.awaitUnlessDeleted(client.seal(ledgerId));
+    private void trySettingStoreAside(Set<Long> held) throws InterruptedException {
+        try {
+            for (long ledgerId : held) {
+                Futures.awaitUnlessDeleted(client.seal(ledgerId));
+            }
+            directory.setStoreAside();
+        } catch (IOException e) {
+            waiting.warn("The damaged ledger store cannot be replaced until other nodes answer: " + e.getMessage());
+            return;
         }
-        directory.setStoreAside();
         failures = 0;
         LOG.error(
                 "The ledger store is damaged. It is now in {}, until other nodes have refilled it",
@@ -144,6 +164,7 @@ final class BookieSupervisor implements AutoCloseable {
             directory.loadNativeLibraries();
             repairer.start(bookie.start(peers.config(), directory.store(), catalog, space, repairer::suspect));
             run = new Run(bookie, repairer);
+            failures = 0;
         } catch (IOException | InterruptedException | RuntimeException e) {
             bookie.close();
             throw e;
@@ -161,13 +182,16 @@ final class BookieSupervisor implements AutoCloseable {
 
     private void noteFailure(Exception failure) {
         if (space.isFull()) {
-            LOG.warn("The bookie has stopped until its disk has room: {}", failure.getMessage());
+            waiting.warn("The bookie has stopped until its disk has room: " + failure.getMessage());
             return;
         }
-        boolean recent = System.nanoTime() - lastFailureNanos < FORGET_FAILURES_AFTER.toNanos();
-        failures = recent ? failures + 1 : 1;
-        lastFailureNanos = System.nanoTime();
-        LOG.error("The bookie in {} has failed: {}", directory.store(), failure.toString());
+        failures++;
+        LOG.error("The bookie in {} has failed: {}", directory.store(), ExceptionUtils.getRootCauseMessage(failure));
+    }
+
+    private static boolean isIndexCorrupt(Exception failure) {
+        RocksDBException cause = ExceptionUtils.throwableOfType(failure, RocksDBException.class);
+        return cause != null && cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption;
     }
 
     private boolean canSealWithoutThisNode() {
@@ -175,19 +199,8 @@ final class BookieSupervisor implements AutoCloseable {
     }
 
     /** Read before the bookie starts, so that ledgers which it first meets in this run need no check. */
-    private Set<Long> heldLedgers() throws IOException, InterruptedException {
-        return Futures.await(catalog.currentIndex(peers.self())).ledgers();
-    }
-
-    private Set<Long> awaitHeldLedgers() throws InterruptedException {
-        while (true) {
-            try {
-                return heldLedgers();
-            } catch (IOException e) {
-                LOG.info("Waiting for ZooKeeper, to list this node's ledgers: {}", e.getMessage());
-                Thread.sleep(CHECK_INTERVAL);
-            }
-        }
+    private CompletableFuture<Set<Long>> heldLedgers() {
+        return catalog.currentIndex(peers.self()).thenApply(Catalog.Index::ledgers);
     }
 
     /** A taken port is the user's to fix, and must not be mistaken for a damaged store. */

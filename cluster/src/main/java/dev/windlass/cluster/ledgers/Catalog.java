@@ -23,8 +23,6 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Where each ledger's copies are, in ZooKeeper, with an index for each node so that none has to read it all.
@@ -39,7 +37,6 @@ import org.slf4j.LoggerFactory;
  * A record and its index entries change in one transaction.
  */
 final class Catalog implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
     private static final String ROOT = "/ledgers";
     private static final String RECORDS = ROOT + "/records";
     private static final String NODES = ROOT + "/nodes";
@@ -56,25 +53,18 @@ final class Catalog implements AutoCloseable {
 
     record CheckRequest(long ledgerId, String path) {}
 
-    Catalog(NodeConfig config) throws IOException {
+    Catalog(NodeConfig config) {
         nodes = config.nodes().size();
         session = new CatalogSession(config);
     }
 
     /** Sets the catalog up unless another node has, and returns the cluster's name. It waits for ZooKeeper. */
     String join() throws IOException, InterruptedException {
-        while (true) {
-            try {
-                String root = Futures.await(session.call(this::readOrCreateRoot));
-                if (!root.startsWith(FORMAT)) {
-                    throw new IllegalStateException("The ledger catalog was written by a newer version of Windlass");
-                }
-                return root.substring(FORMAT.length());
-            } catch (IOException e) {
-                LOG.info("Waiting for ZooKeeper, to read the ledger catalog: {}", e.getMessage());
-                Thread.sleep(200);
-            }
+        String root = Futures.awaitZooKeeper(() -> session.call(this::readOrCreateRoot));
+        if (!root.startsWith(FORMAT)) {
+            throw new IOException("The ledger catalog was written by a newer version of Windlass");
         }
+        return root.substring(FORMAT.length());
     }
 
     CompletableFuture<Versioned<LedgerMetadata>> create(LedgerMetadata metadata) {
@@ -211,6 +201,9 @@ final class Catalog implements AutoCloseable {
     private static Versioned<LedgerMetadata> read(ZooKeeper zooKeeper, long ledgerId)
             throws KeeperException, InterruptedException, IOException, BKException {
         zooKeeper.sync(ROOT);
+        if (zooKeeper.exists(recordPath(ledgerId), false) == null) {
+            awaitQuorum(zooKeeper);
+        }
         try {
             Stat stat = new Stat();
             byte[] record = zooKeeper.getData(recordPath(ledgerId), false, stat);
@@ -237,7 +230,7 @@ final class Catalog implements AutoCloseable {
 
     /** A leader that has been deposed still answers {@code sync}, so what must not be stale follows a transaction. */
     private static void awaitQuorum(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
-        zooKeeper.setData(RECORDS, new byte[0], ANY_VERSION);
+        zooKeeper.multi(List.of(Op.check(ROOT, ANY_VERSION)));
     }
 
     private static List<Op> indexNewHolders(LedgerMetadata before, LedgerMetadata annotated) {

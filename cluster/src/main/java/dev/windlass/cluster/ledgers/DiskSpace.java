@@ -18,6 +18,11 @@ record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
         return new DiskSpace(file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / 4));
     }
 
+    /** The files being written cannot be freed, so on a small disk they must be small, or it would stay full. */
+    long fileMib() {
+        return Math.max(2, (reserveBytes >> 20) / 16);
+    }
+
     boolean isFull() {
         return freeBytes.getAsLong() < reserveBytes;
     }

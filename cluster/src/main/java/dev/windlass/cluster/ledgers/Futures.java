@@ -1,17 +1,22 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.cluster.RareLog;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException;
+import org.slf4j.LoggerFactory;
 
 /** Waiting for the client's futures, on the store's own threads. */
 final class Futures {
     /** Each operation has a shorter limit of its own. This one keeps a lost callback from ending all repair. */
     private static final int MAX_WAIT_SECONDS = 30;
+
+    private static final int RETRY_MILLIS = 200;
 
     private Futures() {}
 
@@ -22,6 +27,19 @@ final class Futures {
             throw new IOException(e.getCause());
         } catch (TimeoutException e) {
             throw new IOException(e);
+        }
+    }
+
+    /** Repeats a call of the catalog for as long as it fails. */
+    static <T> T awaitZooKeeper(Supplier<CompletableFuture<T>> call) throws InterruptedException {
+        RareLog progress = RareLog.afterAWhile(LoggerFactory.getLogger(Futures.class));
+        while (true) {
+            try {
+                return await(call.get());
+            } catch (IOException e) {
+                progress.info("The ledger store waits for ZooKeeper: " + e.getMessage());
+                Thread.sleep(RETRY_MILLIS);
+            }
         }
     }
 

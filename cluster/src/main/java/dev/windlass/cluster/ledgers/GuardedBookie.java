@@ -109,6 +109,19 @@ final class GuardedBookie extends BookieImpl {
         }
     }
 
+    /** A bookie cleans up after a failed start only if it already counts as running. */
+    @Override
+    public synchronized void start() {
+        getStateManager().initState();
+        super.start();
+    }
+
+    /** Keeps two threads from both shutting it down, which the journal's end would otherwise cause. */
+    @Override
+    public boolean isRunning() {
+        return super.isRunning() && !getStateManager().isShuttingDown();
+    }
+
     @Override
     public boolean isReadOnly() {
         return super.isReadOnly() || space.isFull();

@@ -37,7 +37,7 @@ final class LocalBookie implements AutoCloseable {
     GuardedBookie start(NodeConfig config, Path store, Catalog catalog, DiskSpace space, LongConsumer onDamage)
             throws IOException, InterruptedException {
         DurableFiles.createDirectories(store);
-        ServerConfiguration settings = BookieSettings.of(config, store);
+        ServerConfiguration settings = BookieSettings.of(config, store, space.fileMib());
         createLayout(settings);
         LedgerDirsManager directories = new LedgerDirsManager(settings, settings.getLedgerDirs(), new NeverFull());
         LiveLedgers live = new LiveLedgers(catalog, config.id(), storage);

@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.platform.Ledgers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.apache.bookkeeper.client.BKException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -87,6 +91,20 @@ class NodeFailureTest {
     }
 
     @Test
+    void anEntryThatACrashToreInTwoJournalsDoesNotBlockSealing() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            long ledgerId = write(cluster.node(0), 5).id();
+            cluster.stop(0, 1, 2);
+            for (int node : new int[] {0, 1}) {
+                appendTornEntry(cluster.files(node), ledgerId, Entries.FIRST_ENTRY_ID + 5);
+            }
+
+            cluster.startAll();
+            assertHolds(cluster.node(2).seal(ledgerId).join(), 5);
+        }
+    }
+
+    @Test
     void theCopiesOfANodeThatStaysAwayAreMadeAgainAlsoInOpenLedgers() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
             cluster.node(0).avoid(Set.of(3));
@@ -123,7 +141,7 @@ class NodeFailureTest {
 
             cluster.stopZooKeeper();
             append(writer, 10);
-            assertThatThrownBy(cluster.node(1).create()::join).hasCauseInstanceOf(Exception.class);
+            assertThatThrownBy(cluster.node(1).create()::join).hasCauseInstanceOf(BKException.class);
             cluster.startZooKeeper();
             assertHolds(append(cluster.awaitCreate(1), 10), 10);
 
@@ -140,20 +158,32 @@ class NodeFailureTest {
             int znodesWhenEmpty = cluster.znodes();
             Ledgers.Writer kept = cluster.node(0).create().join();
             List<Long> deleted = new ArrayList<>();
-            // About 200 MB, with the entries that are kept spread through every file.
+            // About 60 MB, with the entries that are kept spread through every file.
             for (int round = 0; round < 20; round++) {
                 append(kept, 10);
-                deleted.add(write(cluster.node(1), 1_000).id());
+                deleted.add(write(cluster.node(1), 300).id());
             }
-            assertThat(bytesOf(cluster.files(2))).isGreaterThan(150L << 20);
+            assertThat(bytesOf(cluster.files(2))).isGreaterThan(40L << 20);
             deleted.forEach(ledgerId -> cluster.node(2).delete(ledgerId).join());
 
             // What is left is the journal and the entry log that are being written.
-            TestCluster.await("space is freed", () -> bytesOf(cluster.files(2)) < 90L << 20);
+            TestCluster.await("space is freed", () -> bytesOf(cluster.files(2)) < 20L << 20);
             assertHolds(kept, 200);
             cluster.node(0).delete(kept.id()).join();
             assertThat(cluster.znodes()).isEqualTo(znodesWhenEmpty);
         }
+    }
+
+    /** Adds a newer journal that ends in an entry of which only the start was written. */
+    private static void appendTornEntry(List<Path> files, long ledgerId, long entryId) throws IOException {
+        Path journal = files.stream()
+                .filter(file -> file.toString().endsWith(".txn"))
+                .toList()
+                .getLast();
+        int headerBytes = 512;
+        ByteBuffer torn = ByteBuffer.allocate(4_096).put(Files.readAllBytes(journal), 0, headerBytes);
+        torn.putInt(1_000).putLong(ledgerId).putLong(entryId);
+        Files.write(journal.resolveSibling("fffffffffff.txn"), torn.array());
     }
 
     private static long bytesOf(List<Path> files) {

@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.cluster.FreePorts;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
@@ -10,9 +11,7 @@ import dev.windlass.engine.platform.Ledgers;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +23,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +38,7 @@ import org.apache.zookeeper.server.ZooKeeperServer;
 final class TestCluster implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration GIVE_UP_AFTER = Duration.ofMillis(300);
+    private static final long RESERVE_BYTES = 64 << 20;
 
     private final Path root;
     private final int size;
@@ -54,7 +53,7 @@ final class TestCluster implements AutoCloseable {
     TestCluster(Path root, int size) throws Exception {
         this.root = root;
         this.size = size;
-        firstPort = freePorts(size * Port.PER_NODE);
+        firstPort = FreePorts.forNodes(size);
         startZooKeeper();
         catalog = new Catalog(config(0));
     }
@@ -126,7 +125,9 @@ final class TestCluster implements AutoCloseable {
     BookKeeperLedgers open(int node) throws IOException, InterruptedException {
         Files.createDirectories(dataDir(node));
         return BookKeeperLedgers.start(
-                config(node), GIVE_UP_AFTER, new DiskSpace(() -> full.contains(node) ? 99 : 100, 100));
+                config(node),
+                GIVE_UP_AFTER,
+                new DiskSpace(() -> full.contains(node) ? RESERVE_BYTES - 1 : RESERVE_BYTES, RESERVE_BYTES));
     }
 
     void stop(int... ids) {
@@ -256,23 +257,5 @@ final class TestCluster implements AutoCloseable {
         stop(nodes.keySet().stream().mapToInt(Integer::intValue).toArray());
         catalog.close();
         stopZooKeeper();
-    }
-
-    /** Finds free ports below the range from which the system gives outgoing connections theirs. */
-    private static int freePorts(int count) {
-        while (true) {
-            int first = ThreadLocalRandom.current().nextInt(10_000, 20_000);
-            if (IntStream.range(first, first + count).allMatch(TestCluster::isFree)) {
-                return first;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

@@ -1,0 +1,98 @@
+package dev.windlass.cluster.ledgers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.NodeConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PeersTest {
+    private long nowNanos;
+
+    @Test
+    void copiesGoToSeparateMachinesAndEvenlyToTheirNodes() {
+        Peers peers = peersOn("aabbccdd");
+        int[] copies = new int[8];
+        for (int ledger = 0; ledger < 8_000; ledger++) {
+            List<Integer> chosen = chooseThree(peers);
+            assertThat(chosen.stream().map(node -> node / 2)).doesNotHaveDuplicates();
+            chosen.forEach(node -> copies[node]++);
+        }
+        // The mean is 3,000, and these bounds are eleven standard deviations from it.
+        assertThat(Arrays.stream(copies)).allSatisfy(count -> assertThat(count).isBetween(2_500, 3_500));
+    }
+
+    @Test
+    void aMachineTakesASecondCopyOnlyWhenTheOthersAreDown() {
+        Peers peers = peersOn("aabbc");
+        assertThat(chooseThree(peers)).contains(4);
+
+        peers.avoid(Set.of(4));
+        assertThat(chooseThree(peers)).doesNotContain(4);
+    }
+
+    @Test
+    void anAvoidedNodeIsTheLastResortAndOneThatHasJustFailedIsNone() {
+        Peers peers = peersOn("aaa");
+        peers.avoid(Set.of(1));
+        assertThat(chooseThree(peers).getLast()).isEqualTo(1);
+
+        peers.failed(1);
+        assertThat(peers.choose(List.of(0, 2), List.of())).isEmpty();
+        pass(Duration.ofSeconds(1));
+        assertThat(peers.choose(List.of(0, 2), List.of())).contains(1);
+    }
+
+    @Test
+    void readsGoToThisNodeFirstAndToSilentAndAvoidedNodesLast() {
+        Peers peers = peersOn("aaaaa");
+        peers.avoid(Set.of(4));
+        peers.asked(3);
+        peers.asked(2);
+        pass(Duration.ofMillis(1));
+        peers.answered(2);
+
+        assertThat(peers.inReadOrder(List.of(4, 3, 2, 1, 0))).containsExactly(0, 2, 1, 3, 4);
+    }
+
+    @Test
+    void aNodeIsLostOnlyAfterBeingAvoidedWithoutABreak() {
+        Peers peers = peersOn("aaaaa");
+        peers.avoid(Set.of(1, 2));
+        pass(Duration.ofSeconds(40));
+        peers.avoid(Set.of(1));
+        peers.avoid(Set.of(1, 2));
+        assertThat(peers.lost()).isEmpty();
+
+        pass(Duration.ofSeconds(40));
+        assertThat(peers.lost()).containsExactly(1);
+    }
+
+    /** Returns node 0's view of a cluster with one node for each letter, which names its host. */
+    private Peers peersOn(String hosts) {
+        List<NodeAddress> nodes = IntStream.range(0, hosts.length())
+                .mapToObj(node -> new NodeAddress(hosts.substring(node, node + 1), 1_000 + 10 * node))
+                .toList();
+        return new Peers(
+                new NodeConfig(0, nodes, Path.of("unused"), "127.0.0.1"), Duration.ofMinutes(1), () -> nowNanos);
+    }
+
+    private void pass(Duration time) {
+        nowNanos += time.toNanos();
+    }
+
+    private static List<Integer> chooseThree(Peers peers) {
+        List<Integer> chosen = new ArrayList<>();
+        while (chosen.size() < 3) {
+            chosen.add(peers.choose(chosen, List.of()).orElseThrow());
+        }
+        return chosen;
+    }
+}
