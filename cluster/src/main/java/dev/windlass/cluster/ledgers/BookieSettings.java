@@ -77,11 +77,12 @@ final class BookieSettings {
         settings.setEntryLocationRocksdbConf(indexOptions);
         settings.setLedgerMetadataRocksdbConf(indexOptions);
 
-        settings.setGcWaitTime(2_000);
+        // LocalBookie starts each collection itself, so these intervals are only a fallback.
+        settings.setGcWaitTime(60_000);
         settings.setGcOverreplicatedLedgerWaitTime(0, TimeUnit.SECONDS);
         settings.setVerifyMetadataOnGc(false);
         settings.setMinorCompactionInterval(0);
-        settings.setMajorCompactionInterval(4);
+        settings.setMajorCompactionInterval(60);
         settings.setMajorCompactionThreshold(0.5);
         // The default, 1,000 entries a second, takes minutes to free one file of small entries.
         settings.setIsThrottleByBytes(true);

@@ -106,6 +106,7 @@ final class BookieSupervisor implements AutoCloseable {
     private void check(Run current) {
         try {
             current.bookie().requireHealthy();
+            current.bookie().collectGarbage();
             if (current.repairer().isComplete()) {
                 directory.discardDamagedStore();
             }

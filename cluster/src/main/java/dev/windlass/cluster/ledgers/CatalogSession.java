@@ -30,10 +30,13 @@ final class CatalogSession implements AutoCloseable {
         voters = new ZooKeeperClient(config);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is what is returned.
+    /** Fails with the cause itself, since BookKeeper does not recognise a version conflict that is wrapped. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends up in the result.
     <T> CompletableFuture<T> call(Call<T> call) {
-        return voters.sendUntilAnswered(DEADLINE, zooKeeper -> attempt(call, zooKeeper))
-                .thenCompose(outcome -> outcome);
+        CompletableFuture<T> result = new CompletableFuture<>();
+        voters.sendUntilAnswered(DEADLINE, zooKeeper -> attempt(call, zooKeeper, result))
+                .exceptionally(result::completeExceptionally);
+        return result;
     }
 
     CompletableFuture<Void> run(Action action) {
@@ -49,18 +52,19 @@ final class CatalogSession implements AutoCloseable {
         voters.close();
     }
 
-    /** The outer future fails if the session does. Otherwise the inner one holds the call's result or its failure. */
-    private static <T> CompletableFuture<CompletableFuture<T>> attempt(Call<T> call, ZooKeeper zooKeeper) {
-        CompletableFuture<CompletableFuture<T>> answer = new CompletableFuture<>();
+    /** Completes {@code result} if the voter answers. The returned future fails if the session does. */
+    private static <T> CompletableFuture<Boolean> attempt(
+            Call<T> call, ZooKeeper zooKeeper, CompletableFuture<T> result) {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
         Thread.startVirtualThread(() -> {
             try {
-                answer.complete(CompletableFuture.completedFuture(call.on(zooKeeper)));
+                answer.complete(result.complete(call.on(zooKeeper)));
             } catch (KeeperException.ConnectionLossException
                     | KeeperException.SessionExpiredException
                     | KeeperException.SessionMovedException e) {
                 answer.completeExceptionally(e);
             } catch (KeeperException | InterruptedException | IOException | BKException | RuntimeException e) {
-                answer.complete(CompletableFuture.failedFuture(e));
+                answer.complete(result.completeExceptionally(e));
             }
         });
         return answer;

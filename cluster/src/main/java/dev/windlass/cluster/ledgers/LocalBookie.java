@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -28,8 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** One run of this node's bookie, from opening its files until it is closed or fails. */
 final class LocalBookie implements AutoCloseable {
     private static final ByteBufAllocator ALLOCATOR = new BoundedAllocator();
+    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
 
     private final CheckedStorage storage = new CheckedStorage();
+    private long lastCollectionNanos = System.nanoTime();
     private @Nullable GuardedBookie bookie;
     private @Nullable BookieServer server;
 
@@ -61,6 +64,17 @@ final class LocalBookie implements AutoCloseable {
         }
         if (server == null || !server.isRunning()) {
             throw new IOException("The bookie could not read or write its files");
+        }
+    }
+
+    /**
+     * Starts to free the space of deleted ledgers, unless that was done just now. BookKeeper's own timer would not do:
+     * it waits one interval longer for each bookie that this process has ever started.
+     */
+    void collectGarbage() {
+        if (System.nanoTime() - lastCollectionNanos >= COLLECTION_INTERVAL.toNanos()) {
+            lastCollectionNanos = System.nanoTime();
+            storage.forceGC();
         }
     }
 

@@ -5,11 +5,14 @@ import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.versioning.Versioned;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +34,13 @@ final class Repairer implements AutoCloseable {
     private final LedgerClient client;
     private final Relocator relocator;
     private final CountDownLatch closed = new CountDownLatch(1);
-    private final DueLedgers due = new DueLedgers();
+
+    /** Any entry of these may be missing, so they are sealed if this bookie holds their open end. */
+    private final DueLedgers inDoubt = new DueLedgers();
+
+    /** Only the finished fragments of these need a check, so their writers are left alone. */
+    private final DueLedgers requested = new DueLedgers();
+
     private final Queue<Long> scrubQueue = new ArrayDeque<>();
     private Catalog.Index index = Catalog.Index.UNREAD;
     private long nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
@@ -39,12 +48,16 @@ final class Repairer implements AutoCloseable {
     private volatile boolean upToDate;
     private @Nullable Thread thread;
 
+    private interface Chore {
+        void run() throws IOException, InterruptedException;
+    }
+
     Repairer(Peers peers, Catalog catalog, LedgerClient client, Set<Long> heldAtStart) {
         this.self = peers.self();
         this.catalog = catalog;
         this.client = client;
         relocator = new Relocator(peers, catalog, client);
-        heldAtStart.forEach(due::add);
+        heldAtStart.forEach(inDoubt::add);
     }
 
     void start(GuardedBookie bookie) {
@@ -52,11 +65,11 @@ final class Repairer implements AutoCloseable {
     }
 
     void suspect(long ledgerId) {
-        due.add(ledgerId);
+        inDoubt.add(ledgerId);
     }
 
     boolean isComplete() {
-        return upToDate && due.isEmpty() && !relocator.isBusy();
+        return upToDate && inDoubt.isEmpty() && requested.isEmpty() && !relocator.isBusy();
     }
 
     /** The thread is not interrupted, because that would close the bookie's files under it. */
@@ -73,35 +86,43 @@ final class Repairer implements AutoCloseable {
     }
 
     private void run(GuardedBookie bookie) {
+        List<Chore> chores = List.of(
+                this::takeRequests,
+                () -> inDoubt.workOff(ledgerId -> repair(bookie, client.settleFor(self, ledgerId)), this::isClosed),
+                () -> requested.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), this::isClosed),
+                () -> relocator.round(index.ledgers(), this::isClosed),
+                () -> scrubOne(bookie));
         try {
             do {
-                try {
-                    round(bookie);
-                    quietSinceNanos = System.nanoTime();
-                } catch (IOException | RuntimeException e) {
-                    complain(e);
-                }
+                round(chores);
             } while (!closed.await(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private void round(GuardedBookie bookie) throws IOException, InterruptedException {
-        takeRequests();
-        try {
-            due.workOff(ledgerId -> repair(bookie, ledgerId), this::isClosed);
-        } finally {
-            relocator.round(index.ledgers(), this::isClosed);
+    private void round(List<Chore> chores) throws InterruptedException {
+        boolean failed = false;
+        for (Chore chore : chores) {
+            try {
+                if (!isClosed()) {
+                    chore.run();
+                }
+            } catch (IOException | RuntimeException e) {
+                failed = true;
+                complain(e);
+            }
         }
-        scrubOne(bookie);
+        if (!failed) {
+            quietSinceNanos = System.nanoTime();
+        }
     }
 
     /** A request can be dismissed before it is met, because a crash leads to a check of everything. */
     private void takeRequests() throws IOException, InterruptedException {
         try {
             index = Futures.await(catalog.index(self, index));
-            index.requests().forEach(request -> due.add(request.ledgerId()));
+            index.requests().forEach(request -> requested.add(request.ledgerId()));
             upToDate = true;
         } catch (IOException e) {
             upToDate = false;
@@ -112,9 +133,10 @@ final class Repairer implements AutoCloseable {
         }
     }
 
-    private void repair(GuardedBookie bookie, long ledgerId) throws IOException, InterruptedException {
-        LedgerMetadata metadata = client.settleFor(self, ledgerId).getValue();
-        for (Fragment fragment : LedgerRecords.finishedFragments(metadata, self)) {
+    private void repair(GuardedBookie bookie, Versioned<LedgerMetadata> record)
+            throws IOException, InterruptedException {
+        long ledgerId = record.getValue().getLedgerId();
+        for (Fragment fragment : LedgerRecords.finishedFragments(record.getValue(), self)) {
             long first = nextWhere(bookie, ledgerId, fragment.first(), fragment.end(), false);
             while (first < fragment.end()) {
                 long end = nextWhere(bookie, ledgerId, first + 1, fragment.end(), true);
@@ -136,13 +158,20 @@ final class Repairer implements AutoCloseable {
         scrubQueue.retainAll(index.ledgers());
         Long ledgerId = scrubQueue.poll();
         if (ledgerId != null) {
-            Futures.awaitUnlessDeleted(catalog.read(ledgerId)).stream()
-                    .flatMap(record -> LedgerRecords.finishedFragments(record.getValue(), self).stream())
-                    .filter(fragment ->
-                            nextWhere(bookie, ledgerId, fragment.first(), fragment.end(), false) < fragment.end())
-                    .findAny()
-                    .ifPresent(_ -> due.add(ledgerId));
+            Futures.awaitUnlessDeleted(catalog.read(ledgerId))
+                    .filter(record -> !holdsAll(bookie, record.getValue()))
+                    .ifPresent(_ -> requested.add(ledgerId));
         }
+    }
+
+    private boolean holdsAll(GuardedBookie bookie, LedgerMetadata metadata) {
+        return LedgerRecords.finishedFragments(metadata, self).stream()
+                .flatMapToLong(fragment -> LongStream.range(fragment.first(), fragment.end()))
+                .allMatch(entryId -> bookie.holdsIntact(metadata.getLedgerId(), entryId));
+    }
+
+    private Versioned<LedgerMetadata> recordOf(long ledgerId) throws IOException, InterruptedException {
+        return Futures.await(catalog.read(ledgerId));
     }
 
     /** Returns the first entry from {@code first} on that is, or is not, intact here; or {@code end}. */

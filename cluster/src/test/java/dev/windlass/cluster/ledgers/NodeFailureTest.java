@@ -123,6 +123,7 @@ class NodeFailureTest {
                         () -> cluster.record(ledger.id()).getAllEnsembles().values().stream()
                                 .noneMatch(ensemble -> ensemble.contains(Peers.bookieOf(2))));
             }
+            cluster.awaitComplete();
             append(busy, 5);
             cluster.node(1).seal(busy.id()).join();
 
