@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import tools.jackson.databind.JsonNode;
 
 /** The clients that read. Each node has its own, so that a node which hangs holds up no reader of another. */
@@ -21,6 +22,9 @@ final class Readers {
             ReadKind.WINDOW, ReadKind.ACCOUNT, ReadKind.LOOKUP, ReadKind.MEMBERS, ReadKind.TOP, ReadKind.PATH);
     private static final Set<ReadKind> EXPORTS = EnumSet.of(ReadKind.LABELS, ReadKind.LINKS, ReadKind.MERGES);
 
+    /** Windows read side by side, so that reading every one keeps up with the writers. */
+    private static final int AUDIT_LANES = 4;
+
     private final Nodes nodes;
     private final Run run;
     private final Consumer<Event> history;
@@ -28,7 +32,7 @@ final class Readers {
     private final long firstWindow;
     private final SplittableRandom seeds;
     private final AtomicLong latest;
-    private final List<AtomicLong> auditedUpTo = new ArrayList<>();
+    private final List<LongSupplier> nextUnread = new ArrayList<>();
 
     Readers(Nodes nodes, Run run, Consumer<Event> history, IntSupplier population, long firstWindow) {
         this.nodes = nodes;
@@ -52,7 +56,7 @@ final class Readers {
 
     /** Whether every window up to this one has been read by each of the readers that skip none. */
     boolean haveAudited(long window) {
-        return auditedUpTo.stream().allMatch(audited -> audited.get() >= window);
+        return nextUnread.stream().allMatch(next -> next.getAsLong() > window);
     }
 
     /** Reads the past once more, after the last fault: every summary, a sample of links, and the final labels. */
@@ -131,16 +135,23 @@ final class Readers {
     }
 
     private void audit(Tasks tasks, ReadKind kind) {
-        Reads reads = newReads();
-        var audited = new AtomicLong(firstWindow);
-        auditedUpTo.add(audited);
-        tasks.repeat(20, () -> {
-            if (kind == ReadKind.EVENTS) {
-                reads.followEvents(nodes.any(), audited);
-            } else if (audited.get() < latest.get() && reads.read(nodes.any(), kind, audited.get() + 1)) {
-                audited.incrementAndGet();
-            }
-        });
+        if (kind == ReadKind.EVENTS) {
+            Reads reads = newReads();
+            var announced = new AtomicLong(firstWindow);
+            nextUnread.add(() -> announced.get() + 1);
+            tasks.repeat(20, () -> reads.followEvents(nodes.any(), announced));
+            return;
+        }
+        for (int lane = 1; lane <= AUDIT_LANES; lane++) {
+            Reads reads = newReads();
+            var next = new AtomicLong(firstWindow + lane);
+            nextUnread.add(next::get);
+            tasks.repeat(20, () -> {
+                if (next.get() <= latest.get() && reads.read(nodes.any(), kind, next.get())) {
+                    next.addAndGet(AUDIT_LANES);
+                }
+            });
+        }
     }
 
     private Long anyWindow(SplittableRandom random) {

@@ -110,6 +110,7 @@ public final class Recorder {
             long timeMs = traffic.window(limitMs) * traffic.windowMs();
             if (timeMs > movedToMs) {
                 moveWatermark(timeMs);
+                writers.sendUpTo(traffic.window(timeMs) + Traffic.FUTURE_WINDOWS);
                 moveWatermark(movedToMs); // A stale repeat must be harmless.
                 movedToMs = timeMs;
             }

@@ -39,6 +39,7 @@ final class Writers {
     private final ConcurrentNavigableMap<Integer, Batch> waiting = new ConcurrentSkipListMap<>();
     private final List<Batch> settledSample = new CopyOnWriteArrayList<>();
     private volatile int population = FIRST_POPULATION;
+    private volatile long horizon = Long.MAX_VALUE;
     private volatile boolean producing = true;
     private volatile boolean produced;
 
@@ -56,6 +57,11 @@ final class Writers {
         for (int i = 0; i < RESENDERS; i++) {
             tasks.repeat(500, this::resendOld);
         }
+    }
+
+    /** Batches of later windows wait. On the manual clock a backlog would otherwise run ahead and be {@code future}. */
+    void sendUpTo(long window) {
+        horizon = window;
     }
 
     void stopProducing() {
@@ -100,6 +106,9 @@ final class Writers {
 
     private void sendNext() throws InterruptedException {
         Batch batch = queue.take();
+        while (traffic.window(batch.timeMs()) > horizon) {
+            Thread.sleep(50);
+        }
         send(batch);
         if (waiting.remove(batch.number()) != null && batch.number() % 8 == 0) {
             settledSample.add(batch);

@@ -12,6 +12,9 @@ public record Traffic(long seed, long windowMs, long graceMs) {
     /** A timely link is at most this much older than its batch. */
     public static final int TIMELY_MS = 100;
 
+    /** A cluster takes links for this many windows past its current one. */
+    public static final int FUTURE_WINDOWS = 8;
+
     /** Accounts in a ring, the unit within which most links stay. */
     public static final int RING = 16;
 

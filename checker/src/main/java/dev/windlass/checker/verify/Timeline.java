@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * The cluster's time enters only if the run states how wrong it may be.
  */
 final class Timeline {
-    private static final int FUTURE_WINDOWS = 8;
     private static final long UNBOUNDED = Long.MAX_VALUE / 2;
 
     private final Traffic traffic;
@@ -72,15 +71,17 @@ final class Timeline {
         if (!manual && clockError != null) {
             current = Math.max(current, traffic.window(timeUs / 1000 - clockError.toMillis()));
         }
-        return current + FUTURE_WINDOWS;
+        return current + Traffic.FUTURE_WINDOWS;
     }
 
     /** Every window past this one had to be called {@code future}. */
     long greatestHorizon(long timeUs) {
         if (manual) {
-            return possiblyClosed(timeUs) + 1 + FUTURE_WINDOWS;
+            return possiblyClosed(timeUs) + 1 + Traffic.FUTURE_WINDOWS;
         }
-        return clockError == null ? UNBOUNDED : traffic.window(timeUs / 1000 + clockError.toMillis()) + FUTURE_WINDOWS;
+        return clockError == null
+                ? UNBOUNDED
+                : traffic.window(timeUs / 1000 + clockError.toMillis()) + Traffic.FUTURE_WINDOWS;
     }
 
     /** When the window's publish lag starts to count. */
