@@ -62,6 +62,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // Otherwise a node's other threads would keep it running, half started, after an Error.
+        Thread.currentThread().setUncaughtExceptionHandler((thread, error) -> {
+            thread.getThreadGroup().uncaughtException(thread, error);
+            System.exit(CommandLine.ExitCode.SOFTWARE);
+        });
         System.exit(commandLine().execute(arguments));
     }
 

@@ -3,6 +3,8 @@ package dev.windlass.server.endpoints;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.Labels;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
@@ -10,11 +12,17 @@ import dev.windlass.server.text.CsvWriter;
 import dev.windlass.server.text.LabelsCsv;
 import dev.windlass.server.text.Numbers;
 import java.io.OutputStream;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** Streams CSV, fetching each page only when the client has taken the one before. */
+/** Streams CSV, fetching pages only as fast as the client takes them. */
 record Exports(Backend backend) {
     private static final int MAX_PARTS = 65_536;
+
+    /** A page of labels takes several rounds of questions, and far longer to fetch than to write. */
+    private static final int SHARES_AT_ONCE = 4;
 
     void labels(Call call, Reply reply) {
         Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
@@ -23,7 +31,14 @@ record Exports(Backend backend) {
             throw Problem.badRequest("The parameters 'part' and 'of' go together");
         }
         long window = backend.windowFor(call);
-        LabelsCsv.write(backend.reader(window).labels(part.orElse(0), parts.orElse(1)), csvOf(window, reply));
+        ComponentsReader reader = backend.reader(window);
+        int of = parts.orElse(1);
+        List<Iterator<Labels>> shares = IntStream.range(0, SHARES_AT_ONCE)
+                .mapToObj(share -> reader.labels(part.orElse(0) * SHARES_AT_ONCE + share, of * SHARES_AT_ONCE))
+                .toList();
+        try (ReadAhead<Labels> pages = new ReadAhead<>(shares)) {
+            LabelsCsv.write(pages, csvOf(window, reply));
+        }
     }
 
     void merges(Call call, Reply reply) {

@@ -11,13 +11,13 @@ import java.util.List;
 public final class Routes {
     private static final int MAX_WRITES = 512;
     private static final int MAX_READS = 512;
-    private static final int MAX_CONTROLS = 64;
+    private static final int MAX_CONTROLS = 256;
     private static final int MAX_WAITS = 1_024;
 
-    /** An export holds a page of a few megabytes. */
-    private static final long HEAP_BYTES_PER_EXPORT = 64 << 20;
+    /** An export holds several pages of a few megabytes, and all together should stay under a quarter of the heap. */
+    private static final long HEAP_BYTES_PER_EXPORT = 128 << 20;
 
-    private static final int MIN_EXPORTS = 8;
+    private static final int MIN_EXPORTS = 4;
     private static final int MAX_EXPORTS = 64;
     private static final long CONTROL_BYTES = 8 << 20;
 

@@ -13,6 +13,7 @@ import dev.windlass.server.local.ClusterDirectory.NodeEntry;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The processes of a cluster on loopback. It starts each once, and restarts none. */
 final class LocalCluster {
@@ -33,6 +35,9 @@ final class LocalCluster {
     }
 
     private static final Duration READY_POLL = Duration.ofMillis(100);
+
+    /** A process with a lower status has ended by its own choice, and has logged why. */
+    private static final int FIRST_SIGNAL_STATUS = 128;
 
     private final ClusterDirectory directory;
     private final Settings settings;
@@ -133,13 +138,7 @@ final class LocalCluster {
                 .redirectOutput(Redirect.appendTo(directory.log(id).toFile()))
                 .start();
         started.add(process);
-        var _ = process.onExit().thenRun(() -> {
-            if (!stopped) {
-                System.err.printf(
-                        "windlass: node %d ended with status %d. Its log is %s%n",
-                        id, process.exitValue(), directory.log(id));
-            }
-        });
+        var _ = process.onExit().thenRun(() -> reportEnd(id, process.exitValue()));
         return new NodeEntry(
                 id,
                 process.pid(),
@@ -147,6 +146,22 @@ final class LocalCluster {
                 directory.data(id).toString(),
                 directory.log(id).toString(),
                 command);
+    }
+
+    private void reportEnd(int id, int status) {
+        if (stopped) {
+            return;
+        }
+        System.err.printf("windlass: node %d ended with status %d. Its log is %s%n", id, status, directory.log(id));
+        if (status < FIRST_SIGNAL_STATUS) {
+            try (Stream<String> lines = Files.lines(directory.log(id))) {
+                lines.filter(line -> !line.startsWith("\t"))
+                        .reduce((_, later) -> later)
+                        .ifPresent(last -> System.err.println("  " + last));
+            } catch (IOException | UncheckedIOException e) {
+                System.err.println("  The log cannot be read: " + e.getMessage());
+            }
+        }
     }
 
     private List<String> command(int id) {
