@@ -117,7 +117,7 @@ public final class Audit {
         }
         if (!exported.isEmpty()) {
             parts.add("all labels of "
-                    + (exported.size() == plan.windows().size() ? "every window" : "windows " + exported));
+                    + (exported.size() == plan.kept().size() ? "every window" : "windows " + exported));
         }
         return String.join(", ", parts);
     }

@@ -24,7 +24,7 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
     public static final String HISTORY = "as history";
 
     private static final int SAMPLED_PAIRS = 500;
-    private static final int PARTS_PER_NODE = 4;
+    private static final int MIN_PARTS = 4;
 
     /** Files a window's counts and a sample of its accounts, which costs the cluster little. */
     public void sample(Plan.Window window, String source, Audit audit) throws InterruptedException {
@@ -52,13 +52,13 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
     }
 
     public void examineHistory(Audit audit) throws InterruptedException {
-        for (Plan.Window window : plan.windows()) {
+        for (Plan.Window window : plan.kept()) {
             examine(window, HISTORY, audit);
         }
     }
 
     public List<Plan.Window> exported() {
-        List<Plan.Window> windows = plan.windows();
+        List<Plan.Window> windows = plan.kept();
         List<Plan.Window> chosen = new ArrayList<>();
         for (int i = windows.size() - 1; i >= 0 && exportEvery > 0; i -= exportEvery) {
             chosen.addFirst(windows.get(i));
@@ -68,7 +68,7 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
 
     /** Digests a share of a window's labels, in parts from all nodes. Every share must be given as many nodes. */
     public Digest export(Plan.Window window, Share share) throws InterruptedException {
-        int parts = PARTS_PER_NODE * cluster.nodes().count();
+        int parts = Math.max(MIN_PARTS, cluster.nodes().count());
         Queue<Digest> digests = new ConcurrentLinkedQueue<>();
         try (Tasks tasks =
                 new Tasks(Math.min(cluster.nodes().count(), Runtime.getRuntime().availableProcessors()))) {

@@ -31,6 +31,11 @@ public record Plan(Traffic traffic, Spelling spelling, long windowMs, List<Windo
         return Stream.concat(preload.stream(), measured.stream()).toList();
     }
 
+    /** Returns the windows that a cluster still keeps after the run. Going live leaves the preload decades behind. */
+    public List<Window> kept() {
+        return measured.isEmpty() || measured.getFirst().number() == preload.size() ? windows() : measured;
+    }
+
     public long startMs(Window window) {
         return window.number() * windowMs;
     }
