@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param blockedBy what the next window is waiting for, in words
  * @param clock {@code wall} or {@code manual}
  * @param futureWindows how many windows after the current one take links
- * @param acceptsUntil whether {@link Batch#acceptedUntil} has an effect
  */
 public record Status(
         boolean ready,
@@ -24,7 +23,6 @@ public record Status(
         String clock,
         long windowMs,
         int futureWindows,
-        boolean acceptsUntil,
         List<Node> nodes) {
 
     /** One node, with what it is busy with or what is wrong. */

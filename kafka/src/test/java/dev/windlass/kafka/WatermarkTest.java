@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Windows last 10 s, the grace is 1 s, a partition is idle after 5 s, and the longest hold is 60 s. */
 class WatermarkTest {
-    private static final Status CLUSTER = new Status(true, true, null, 0L, "", "manual", 10_000, 8, true, List.of());
+    private static final Status CLUSTER = new Status(true, true, null, 0L, "", "manual", 10_000, 8, List.of());
 
     private Watermark watermark = watermark(false);
     private long nowSeconds = 1_000;

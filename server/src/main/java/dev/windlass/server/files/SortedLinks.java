@@ -3,12 +3,15 @@ package dev.windlass.server.files;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.server.CommandFailure;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /**
@@ -19,14 +22,18 @@ import java.util.function.Supplier;
  */
 public final class SortedLinks implements AutoCloseable {
     static final int BLOCK_ROWS = 2_048;
-    static final long RUN_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+    static final long RUN_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     private final long windowMillis;
     private final long runBytes;
     private final Spool spool = new Spool();
-    private final Rows unsorted = new Rows(FileLinks.WIDTH);
     private final Queue<Run> runs =
             new PriorityQueue<>(Comparator.<Run>comparingLong(run -> run.window).thenComparingInt(run -> run.number));
+    private Rows unsorted = new Rows(FileLinks.WIDTH);
+
+    /** The run being sorted while the next is read. Until it is done, it alone touches the spool and the runs. */
+    private CompletableFuture<?> spilling = CompletableFuture.completedFuture(null);
+
     private long size;
     private long hashHigh;
     private long hashLow;
@@ -49,7 +56,10 @@ public final class SortedLinks implements AutoCloseable {
         size += links.size();
         unsorted.addRange(links, 0, links.size());
         if (unsorted.encodedBytes() >= runBytes) {
-            finishRun(true);
+            awaitSpill();
+            Rows full = unsorted;
+            unsorted = new Rows(FileLinks.WIDTH, full.size());
+            spilling = CompletableFuture.runAsync(() -> addRun(full, /* spill= */ true));
         }
     }
 
@@ -69,8 +79,9 @@ public final class SortedLinks implements AutoCloseable {
     }
 
     public boolean hasNext() {
+        awaitSpill();
         if (!unsorted.isEmpty()) {
-            finishRun(false);
+            addRun(unsorted, /* spill= */ false);
             unsorted.clear();
         }
         return !runs.isEmpty();
@@ -98,13 +109,21 @@ public final class SortedLinks implements AutoCloseable {
         }
     }
 
-    private void finishRun(boolean spill) {
-        int count = unsorted.size();
+    private void awaitSpill() {
+        try {
+            spilling.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof CommandFailure failure ? failure : e;
+        }
+    }
+
+    private void addRun(Rows links, boolean spill) {
+        int count = links.size();
         long[] windows = new long[count];
         long[] rows = new long[count];
         boolean inOrder = true;
         for (int row = 0; row < count; row++) {
-            windows[row] = windowOf(unsorted, row);
+            windows[row] = windowOf(links, row);
             rows[row] = row;
             inOrder &= row == 0 || windows[row - 1] <= windows[row];
         }
@@ -116,15 +135,14 @@ public final class SortedLinks implements AutoCloseable {
             int to = Math.min(count, from + BLOCK_ROWS);
             Rows block = new Rows(FileLinks.WIDTH, to - from);
             if (inOrder) {
-                block.addRange(unsorted, from, to);
+                block.addRange(links, from, to);
             } else {
                 for (int i = from; i < to; i++) {
-                    block.addCopy(unsorted, (int) rows[i]);
+                    block.addCopy(links, (int) rows[i]);
                 }
             }
             run.blocks.add(spill ? spool.write(block) : () -> block);
         }
-        unsorted.truncate(0);
         run.moveTo(0);
         runs.add(run);
     }
@@ -135,6 +153,7 @@ public final class SortedLinks implements AutoCloseable {
 
     @Override
     public void close() {
+        spilling.exceptionally(_ -> null).join();
         spool.close();
     }
 

@@ -2,7 +2,6 @@ package dev.windlass.server.remote;
 
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
-import dev.windlass.client.Status;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.files.FileLinks;
@@ -11,8 +10,8 @@ import dev.windlass.server.text.CsvWriter;
 import java.io.ByteArrayOutputStream;
 
 /**
- * Cuts a file's links into batches. The cuts and the keys depend only on the links and the cluster's settings, never on
- * its state, so a second run sends the very same batches and the cluster knows which it has.
+ * Cuts a file's links into batches. The cuts and the keys depend only on the links and the windows' length, never on
+ * the cluster's state, so a second run sends the very same batches and the cluster knows which it has.
  */
 final class FileBatches {
     private static final int MAX_LINKS = 1 << 15;
@@ -31,14 +30,12 @@ final class FileBatches {
     }
 
     private final SortedLinks links;
-    private final Status cluster;
     private final long lastWindow;
     private long count;
 
     /** Leaves the links after {@code lastWindow} where they are. */
-    FileBatches(SortedLinks links, Status cluster, long lastWindow) {
+    FileBatches(SortedLinks links, long lastWindow) {
         this.links = links;
-        this.cluster = cluster;
         this.lastWindow = lastWindow;
     }
 
@@ -53,17 +50,13 @@ final class FileBatches {
         int windows = 1;
         while (hasNext() && rows.size() < MAX_LINKS && rows.bytesOffset(rows.size()) < MAX_TEXT_BYTES) {
             long window = links.nextWindow();
-            if (window != last && (++windows > MAX_WINDOWS || !mayShareBatch(first, window))) {
+            if (window != last && ++windows > MAX_WINDOWS) {
                 break;
             }
             last = window;
             links.take(rows, Math.min(MAX_LINKS, rows.size() + STEP_LINKS));
         }
         return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
-    }
-
-    private boolean mayShareBatch(long first, long window) {
-        return cluster.acceptsUntil() || window - cluster.futureWindows() <= first;
     }
 
     private static long[] triples(Rows links) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,7 +26,7 @@ import java.util.concurrent.Future;
  * one, and never further. So the file's own links are never late, wherever a run stops.
  */
 final class Upload {
-    private static final int MAX_UNDER_WAY = 16;
+    private static final int MAX_UNDER_WAY = 32;
 
     /** Beyond this, a time in a file of history is a mistake and not a zone's offset. */
     private static final Duration MAX_AHEAD_OF_NOW = Duration.ofDays(1);
@@ -37,7 +38,9 @@ final class Upload {
     private final SortedLinks links;
     private final Tally tally;
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
-    private long firstOpenWindow;
+    private final ExecutorService senders = Executors.newCachedThreadPool();
+    private CompletableFuture<?> watermarkCalls = CompletableFuture.completedFuture(null);
+    private volatile long firstOpenWindow;
     private long answered;
 
     Upload(WindlassClient client, Status cluster, SortedLinks links, Tally tally) {
@@ -49,23 +52,17 @@ final class Upload {
 
     /** Returns the last window that a link was sent for, which is left open. */
     OptionalLong run(long nowMillis) throws InterruptedException {
-        FileBatches batches = new FileBatches(links, cluster, lastPlausibleWindow(nowMillis));
+        FileBatches batches = new FileBatches(links, lastPlausibleWindow(nowMillis));
         OptionalLong lastWindow = OptionalLong.empty();
-        ExecutorService senders = Executors.newFixedThreadPool(MAX_UNDER_WAY);
         try {
             while (batches.hasNext()) {
                 Cut cut = batches.next();
                 lastWindow = OptionalLong.of(cut.lastWindow());
-                makeRoomFor(cut);
+                followVerdicts(MAX_UNDER_WAY - 1, cut.firstWindow());
                 underWay.add(new UnderWay(cut, senders.submit(() -> client.send(encode(cut)))));
             }
-            while (!underWay.isEmpty()) {
-                settleOldest();
-                openFrom(
-                        underWay.isEmpty()
-                                ? lastWindow.orElseThrow()
-                                : underWay.getFirst().cut().firstWindow());
-            }
+            followVerdicts(0, lastWindow.orElse(0));
+            resultOf(watermarkCalls);
         } finally {
             senders.shutdownNow();
         }
@@ -81,39 +78,38 @@ final class Upload {
                 : Long.MAX_VALUE;
     }
 
-    private void makeRoomFor(Cut cut) throws InterruptedException {
-        while (true) {
-            while (!underWay.isEmpty() && underWay.getFirst().verdict().isDone()) {
-                settleOldest();
-            }
-            openFrom(
-                    underWay.isEmpty()
-                            ? cut.firstWindow()
-                            : underWay.getFirst().cut().firstWindow());
-            if (underWay.isEmpty() || (underWay.size() < MAX_UNDER_WAY && isWithinReach(cut))) {
+    /** Takes verdicts until few enough batches are under way, and keeps the watermark just behind them. */
+    private void followVerdicts(int maxUnderWay, long firstUnsentWindow) throws InterruptedException {
+        while (!underWay.isEmpty()) {
+            UnderWay oldest = underWay.getFirst();
+            openFrom(oldest.cut().firstWindow());
+            if (underWay.size() <= maxUnderWay && !oldest.verdict().isDone()) {
                 return;
             }
             settleOldest();
         }
+        openFrom(firstUnsentWindow);
     }
 
-    private boolean isWithinReach(Cut cut) {
-        return !cluster.isOnManualClock()
-                || cluster.acceptsUntil()
-                || cut.lastWindow() - cluster.futureWindows() <= firstOpenWindow;
-    }
-
+    /** A batch may reach far past the first open window, or a sparse file would need a round trip for every few. */
     private Batch encode(Cut cut) {
-        Batch batch = cut.encode();
-        return cluster.isOnManualClock() && cluster.acceptsUntil()
-                ? batch.acceptedUntil(endOf(cut.lastWindow()))
-                : batch;
+        return cluster.isOnManualClock() ? cut.encode().acceptedUntil(endOf(cut.lastWindow())) : cut.encode();
     }
 
-    private void openFrom(long window) {
+    /** Moves the watermark in the background. Moves that queue up behind a call become one. */
+    private void openFrom(long window) throws InterruptedException {
+        if (watermarkCalls.isDone()) {
+            resultOf(watermarkCalls);
+        }
         if (cluster.isOnManualClock() && window > firstOpenWindow) {
-            client.advanceWatermark(cluster.startOf(window));
             firstOpenWindow = window;
+            watermarkCalls = watermarkCalls.thenRunAsync(
+                    () -> {
+                        if (window == firstOpenWindow) {
+                            client.advanceWatermark(cluster.startOf(window));
+                        }
+                    },
+                    senders);
         }
     }
 
@@ -123,12 +119,7 @@ final class Upload {
 
     private void settleOldest() throws InterruptedException {
         UnderWay oldest = underWay.removeFirst();
-        Verdict verdict;
-        try {
-            verdict = oldest.verdict().get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-        }
+        Verdict verdict = resultOf(oldest.verdict());
         Rows sent = oldest.cut().links();
         tally.accept(verdict.accepted());
         for (Verdict.Rejection rejection : verdict.rejected()) {
@@ -137,6 +128,14 @@ final class Upload {
         answered += sent.size();
         tally.progress(
                 () -> "Sent %d of %d links (%d%%)".formatted(answered, links.size(), 100 * answered / links.size()));
+    }
+
+    private static <T> T resultOf(Future<T> call) throws InterruptedException {
+        try {
+            return call.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        }
     }
 
     private void refuseTheRest() {
