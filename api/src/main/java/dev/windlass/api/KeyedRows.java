@@ -10,6 +10,7 @@ public final class KeyedRows implements RowView {
     /** The slot of a key that is not there. */
     public static final int ABSENT = -1;
 
+    private static final int PREFETCH_ROWS = 128;
     private static final int MIN_BUCKETS = 16;
     private static final int MAX_BUCKETS = 1 << 30;
     private static final byte[] NO_BYTES = {};
@@ -64,10 +65,38 @@ public final class KeyedRows implements RowView {
     /** Inserts the key of each row, and returns the slots. */
     public int[] insertKeysOf(Rows source) {
         int[] slots = new int[source.size()];
-        for (int row = 0; row < slots.length; row++) {
-            slots[row] = insertKeyOf(source, row);
+        for (int from = 0; from < slots.length; from += PREFETCH_ROWS) {
+            int to = Math.min(from + PREFETCH_ROWS, slots.length);
+            prefetch(source, from, to, slots);
+            for (int row = from; row < to; row++) {
+                slots[row] = insertKeyOf(source, row);
+            }
         }
         return slots;
+    }
+
+    /**
+     * Loads the buckets and rows that some keys will probably need. No load waits for another or decides a branch, so
+     * their cache misses overlap. The results go to {@code scratch} only so that the loads are not optimised away.
+     */
+    private void prefetch(Rows source, int from, int to, int[] scratch) {
+        if (rows.isEmpty()) {
+            return;
+        }
+        int mask = buckets.length - 1;
+        for (int row = from; row < to; row++) {
+            scratch[row] = buckets[hash(source.get(row, 0)) & mask];
+        }
+        for (int row = from; row < to; row++) {
+            int slot = Math.max(0, slotIn(scratch[row]));
+            scratch[row] = (int) (rows.get(slot, 0) + rows.get(slot, rows.width() - 1));
+        }
+        if (rows.hasBytes()) {
+            for (int row = from; row < to; row++) {
+                int slot = Math.max(0, slotIn(buckets[hash(source.get(row, 0)) & mask]));
+                scratch[row] = rows.bytes()[Math.min(rows.bytesOffset(slot), rows.bytes().length - 1)];
+            }
+        }
     }
 
     /** Sets any field but field 0, which is the key. */
