@@ -5,7 +5,6 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.coordinator.Election;
 import dev.windlass.engine.fiber.Fibers;
-import dev.windlass.engine.ingest.ReadInput;
 import dev.windlass.engine.ingest.Submit;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.protocol.CoordinatorCalls;
@@ -17,8 +16,10 @@ import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.worker.Worker;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -99,14 +100,11 @@ public final class Node implements Engine {
 
     @Override
     public void readInput(long window, Consumer<Rows> consumer) {
-        IntStream.range(0, context.settings().partitions()).forEach(partition -> {
-            for (long next = 0; next != ReadInput.END; ) {
-                long position = next;
-                ReadInput.Page page = fibers.enter(() -> reads.input(window, partition, position));
-                page.batches().forEach(consumer);
-                next = page.next();
-            }
-        });
+        NavigableMap<Integer, Long> unread = new TreeMap<>();
+        IntStream.range(0, context.settings().partitions()).forEach(partition -> unread.put(partition, 0L));
+        while (!unread.isEmpty()) {
+            fibers.enter(() -> reads.nextInput(window, unread)).forEach(consumer);
+        }
     }
 
     @Override

@@ -27,6 +27,8 @@ public final class InputLog {
     /** Keys are kept a little longer than promised, because a verdict is decided before a client hears it. */
     private static final int KEY_SLACK_DIVISOR = 16;
 
+    private static final long PAGE_BYTES = 1 << 20;
+
     private final NodeContext node;
     private final Journal journal;
     private final Admission admission;
@@ -113,7 +115,10 @@ public final class InputLog {
         requireKept(request.window());
         Span span = extents.of(request.window()).orElse(new Span(0, 0));
         List<Logged> records = new ArrayList<>();
-        journal.read(new Span(Math.max(span.start(), request.position()), span.end()), some -> !records.addAll(some));
+        journal.read(new Span(Math.max(span.start(), request.position()), span.end()), some -> {
+            records.addAll(some);
+            return records.stream().mapToLong(logged -> logged.bytes().length).sum() < PAGE_BYTES;
+        });
         // The window may have expired during the read, which then skipped its records.
         requireKept(request.window());
         List<Rows> batches = records.stream()

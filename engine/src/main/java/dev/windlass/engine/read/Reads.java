@@ -14,14 +14,18 @@ import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Reads published windows, through whichever nodes hold them. Its methods are for fibers. */
 public final class Reads {
+    private static final int PARTITIONS_AT_ONCE = 8;
+
     private final NodeContext node;
     private final ClusterView view;
 
@@ -67,9 +71,22 @@ public final class Reads {
         };
     }
 
-    public ReadInput.Page input(long window, int partition, long position) {
+    /** Reads a page from each of a few partitions, and moves on or removes their positions in {@code unread}. */
+    public List<Rows> nextInput(long window, NavigableMap<Integer, Long> unread) {
         requireReadable(window, node.settings().keptInputWindows());
-        return node.router().callOwner(partition, new ReadInput(view.plan().epoch(), partition, window, position));
+        List<Rows> batches = new ArrayList<>();
+        node.fibers().forEach(unread.keySet().stream().limit(PARTITIONS_AT_ONCE).toList(), partition -> {
+            ReadInput request =
+                    new ReadInput(view.plan().epoch(), partition, window, unread.getOrDefault(partition, 0L));
+            ReadInput.Page page = node.router().callOwner(partition, request);
+            batches.addAll(page.batches());
+            if (page.next() == ReadInput.END) {
+                unread.remove(partition);
+            } else {
+                unread.put(partition, page.next());
+            }
+        });
+        return batches;
     }
 
     /** Returns once this node knows that a window is published, and so has a plan at least as new as its commit. */
