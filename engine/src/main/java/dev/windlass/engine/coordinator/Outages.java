@@ -11,8 +11,8 @@ final class Outages {
 
     private record Outage(long from, long to) {}
 
-    /** Adds a stretch that ends now, and returns the length of the outage that it is part of. */
-    long add(long from, long now) {
+    /** Adds a stretch that ends now. */
+    void add(long from, long now) {
         long start = from;
         while (!oldestFirst.isEmpty() && oldestFirst.getLast().to() >= start) {
             start = Math.min(start, oldestFirst.removeLast().from());
@@ -21,7 +21,6 @@ final class Outages {
         if (oldestFirst.size() > MAX_REMEMBERED) {
             oldestFirst.remove();
         }
-        return now - start;
     }
 
     /** Returns the latest moment since which ingest has been up for {@code upMillis} in all. */

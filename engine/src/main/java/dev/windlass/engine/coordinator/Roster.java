@@ -87,6 +87,13 @@ final class Roster {
         return isDown(node) ? Optional.empty() : Optional.ofNullable(entries[node].report);
     }
 
+    /** Tells whether a member's own process still answers, and not a later one on its node. */
+    boolean isLive(Plan.Member member) {
+        return live(member.node())
+                .filter(report -> report.incarnation() == member.incarnation())
+                .isPresent();
+    }
+
     /** Returns a member's last report, if it is about the given plan. */
     Optional<Report> current(Plan.Member member, Plan plan) {
         return live(member.node())

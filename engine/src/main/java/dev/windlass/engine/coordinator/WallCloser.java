@@ -17,9 +17,6 @@ final class WallCloser {
     /** A member or a coordinator that is silent for longer counts as an outage. */
     private static final long SILENCE_MILLIS = 1_000;
 
-    /** The gateways ride out a shorter outage without turning any client away. */
-    private static final long NOTICED_OUTAGE_MILLIS = 500;
-
     /** Covers the second for which clients are told to wait, and the retry itself. */
     private static final long RETRY_MILLIS = 2_000;
 
@@ -95,9 +92,13 @@ final class WallCloser {
                 .mapToLong(member -> roster.heardAt(member.node()))
                 .reduce(lastLookAt, Math::min);
         lastLookAt = now;
-        if (now - lastSignOfLife > SILENCE_MILLIS
-                || !roster.all(plan, report -> report.input().accepting())) {
+        if (now - lastSignOfLife > SILENCE_MILLIS || !plan.members().stream().allMatch(roster::isLive)) {
             noteOutage(lastSignOfLife);
+            return false;
+        }
+        if (!roster.all(plan, report -> report.input().accepting())) {
+            // Partitions are moving. Their requests wait in the gateways, which report it if a client has to retry.
+            outages.add(lastSignOfLife, now);
             return false;
         }
         if (!roster.all(plan, report -> !report.input().pushingBack())) {
@@ -110,10 +111,9 @@ final class WallCloser {
     }
 
     private void noteOutage(long from) {
-        if (outages.add(from, fibers.now()) >= NOTICED_OUTAGE_MILLIS) {
-            retriedBy = fibers.now() + RETRY_MILLIS;
-            catchingUp = true;
-        }
+        outages.add(from, fibers.now());
+        retriedBy = fibers.now() + RETRY_MILLIS;
+        catchingUp = true;
     }
 
     private long fairlyClosableBelow(Plan plan, long clusterTime) {

@@ -21,7 +21,8 @@ class OutagesTest {
     void overlappingOutagesCountOnce() {
         outages.add(10_000, 11_000);
 
-        assertThat(outages.add(10_500, 12_000)).isEqualTo(2_000);
+        outages.add(10_500, 12_000);
+
         assertThat(outages.upSince(12_000, 0)).isEqualTo(10_000);
     }
 }
