@@ -49,9 +49,7 @@ final class BootGate {
                 Standing newest = poll.newest();
                 Optional<Image> image = newest.position() == own.position() ? Optional.of(own) : copyFrom(newest);
                 if (image.isPresent()) {
-                    // A copy can be later than the answer that led to it.
-                    long epoch = Math.max(poll.promisedEpoch(), image.get().epoch());
-                    history.restart(image.get(), epoch);
+                    history.restart(image.get(), poll.promisedEpoch());
                     return;
                 }
             }

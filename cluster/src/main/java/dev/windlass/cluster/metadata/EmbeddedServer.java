@@ -4,29 +4,38 @@ import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.zookeeper.common.Time;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a ZooKeeper server, on a {@link History} that has passed the boot gate. */
 final class EmbeddedServer extends QuorumPeer {
+    private static final Logger LOG = LoggerFactory.getLogger(EmbeddedServer.class);
+    private static final Duration ABSTENTION = Duration.ofSeconds(2);
     private static final int FAST_LEADER_ELECTION = 3;
     private static final int UNLIMITED_CONNECTIONS = 0;
     /** After an election, every node of a large cluster connects at once. */
     private static final int CONNECTION_BACKLOG = 4_096;
 
-    private final Object promiseLock = new Object();
+    private final LeaderPace pace = new LeaderPace();
     private final History history;
     private final HistoryWriter writer;
     private final ZKDatabase database;
+    private volatile boolean abstaining;
 
     private EmbeddedServer(History history) throws IOException {
         this.history = history;
@@ -73,22 +82,54 @@ final class EmbeddedServer extends QuorumPeer {
         getQuorumCnxManager().softHalt();
     }
 
+    /** Gives way if this server leads slowly and the others can form a quorum without it. Call it every 100 ms or so. */
+    void checkPace() {
+        Leader leading = leader;
+        if (leading == null
+                || getZabState() != ZabState.BROADCAST
+                || leading.getForwardingFollowers().size() <= getView().size() / 2) {
+            pace.reset();
+        } else if (pace.isTooSlow(
+                Time.currentElapsedTime(), leading.getLastProposed(), database.getDataTreeLastProcessedZxid())) {
+            LOG.warn("Node {} is slow to commit metadata, so it lets another voter lead", getMyId());
+            abstaining = true;
+            stepDown();
+        }
+    }
+
+    /** The epochs come from the history. ZooKeeper's own files for them have no checksum, and cost a sync each. */
+    @Override
+    public long getAcceptedEpoch() {
+        return history.promisedEpoch();
+    }
+
     @Override
     public void setAcceptedEpoch(long epoch) throws IOException {
-        synchronized (promiseLock) {
-            if (epoch > getAcceptedEpoch()) {
-                writer.guarded(() -> {
-                    history.promise(epoch);
-                    super.setAcceptedEpoch(epoch);
-                });
-            }
-        }
+        writer.guarded(() -> history.promise(epoch));
+    }
+
+    @Override
+    public long getCurrentEpoch() {
+        return history.epoch();
     }
 
     @Override
     public void setCurrentEpoch(long epoch) throws IOException {
         writer.joinEpoch(epoch, database);
-        writer.guarded(() -> super.setCurrentEpoch(epoch));
+    }
+
+    /** A leader that has given way sits out the election, which it would otherwise win again. */
+    @Override
+    protected Election makeLEStrategy() {
+        if (abstaining) {
+            abstaining = false;
+            try {
+                Thread.sleep(ABSTENTION);
+            } catch (InterruptedException e) {
+                interrupt();
+            }
+        }
+        return super.makeLEStrategy();
     }
 
     /**
@@ -97,14 +138,13 @@ final class EmbeddedServer extends QuorumPeer {
      */
     @Override
     protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
-        LeaderZooKeeperServer leading = new LeaderZooKeeperServer(files, this, database);
-        return new Leader(this, leading) {
+        return new Leader(this, new LeaderZooKeeperServer(files, this, database)) {
             @Override
             public long getEpochToPropose(long voter, long promised) throws InterruptedException, IOException {
                 long epoch = super.getEpochToPropose(voter, promised);
-                if (promised > epoch && leading.isRunning()) {
-                    leading.shutdown();
+                if (promised > epoch && getZabState() == ZabState.BROADCAST) {
                     setAcceptedEpoch(promised);
+                    stepDown();
                 }
                 return epoch;
             }
@@ -114,10 +154,23 @@ final class EmbeddedServer extends QuorumPeer {
     /** A vote must cover all that this voter has acknowledged, and a leader's state may have replaced some of that. */
     @Override
     public long getLastLoggedZxid() {
-        if (!isActive() && database.getDataTreeLastProcessedZxid() < history.position()) {
+        if (!database.isInitialized()
+                || (!isActive() && database.getDataTreeLastProcessedZxid() < history.position())) {
             database.clear();
+            try {
+                database.loadDataBase();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
-        return super.getLastLoggedZxid();
+        return database.getDataTreeLastProcessedZxid();
+    }
+
+    /** The leader's main loop notices that its server has stopped, and returns to the election. */
+    private void stepDown() {
+        if (getActiveServer() instanceof LeaderZooKeeperServer serving) {
+            serving.shutdown();
+        }
     }
 
     private static Map<Long, QuorumServer> members(NodeConfig config) {

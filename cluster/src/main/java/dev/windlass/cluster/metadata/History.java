@@ -9,7 +9,6 @@ import java.util.List;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.Util;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
@@ -24,7 +23,7 @@ final class History {
 
     private final Path root;
     private final Path directory;
-    private final Mark promisedEpoch;
+    private final Mark promised;
     private final Mark reached;
     private final Object snapshotLock = new Object();
     private volatile long snapshotPosition;
@@ -33,7 +32,7 @@ final class History {
     History(Path root) {
         this.root = root;
         this.directory = directoryIn(root);
-        this.promisedEpoch = new Mark(root, "promised");
+        this.promised = new Mark(root, "promised");
         this.reached = new Mark(root, "reached");
     }
 
@@ -66,17 +65,25 @@ final class History {
         return snapshotPosition;
     }
 
+    /** Returns the last epoch that this voter has joined. */
+    long epoch() {
+        return ZxidUtils.getEpochFromZxid(position);
+    }
+
+    long promisedEpoch() {
+        return Math.max(promised.get(), epoch());
+    }
+
     Standing standing(int voter, boolean active) {
         // Read in the opposite order to that in which they grow, so that a sound disk never seems to have lost a write.
         long once = reached.get();
-        long now = position;
-        return new Standing(voter, now, once, Math.max(promisedEpoch.get(), ZxidUtils.getEpochFromZxid(now)), active);
+        return new Standing(voter, position, once, promisedEpoch(), active);
     }
 
     /** Reads the disk, while ZooKeeper is not running. */
     Image load() throws IOException {
         DurableFiles.createDirectories(directory);
-        promisedEpoch.load();
+        promised.load();
         reached.load();
         Image image = Image.read(root);
         position = image.position();
@@ -108,15 +115,14 @@ final class History {
         }
         position = image.position();
         reached.set(position);
-        // ZooKeeper's own records of these have no checksum, so they are written anew and never believed.
-        writeNumber(QuorumPeer.CURRENT_EPOCH_FILENAME, image.epoch());
-        writeNumber(QuorumPeer.ACCEPTED_EPOCH_FILENAME, epoch);
         DurableFiles.syncTree(root);
     }
 
-    void promise(long epoch) throws IOException {
-        promisedEpoch.set(epoch);
-        DurableFiles.sync(root);
+    synchronized void promise(long epoch) throws IOException {
+        if (epoch > promised.get()) {
+            promised.set(epoch);
+            DurableFiles.sync(root);
+        }
     }
 
     /** Saves an image unless a later one has been saved, and deletes what it makes needless. */
@@ -160,9 +166,5 @@ final class History {
         DurableFiles.rename(draft, snapshot);
         snapshotPosition = image.position();
         return snapshot;
-    }
-
-    private void writeNumber(String fileName, long number) throws IOException {
-        Files.writeString(directory.resolve(fileName), Long.toString(number));
     }
 }

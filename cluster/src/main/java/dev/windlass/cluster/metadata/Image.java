@@ -10,7 +10,6 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.TxnLog;
-import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +31,6 @@ record Image(long position, DataTree tree, Map<Long, Integer> sessions) {
         } finally {
             files.close();
         }
-    }
-
-    long epoch() {
-        return ZxidUtils.getEpochFromZxid(position);
     }
 
     /** Writes this image as a snapshot file, without syncing it. */

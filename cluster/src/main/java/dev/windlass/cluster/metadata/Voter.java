@@ -117,6 +117,7 @@ public final class Voter implements AutoCloseable {
                 running.reconnectElection();
                 checksWithoutLeader = 0;
             }
+            running.checkPace();
             Thread.sleep(CHECK_INTERVAL);
         }
         return running.writer().failure().join().toString();

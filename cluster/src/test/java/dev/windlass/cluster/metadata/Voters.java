@@ -76,7 +76,7 @@ final class Voters implements AutoCloseable {
         for (int voter : voters) {
             embed(voter, () -> {
                 History history = new History(disk(voter));
-                history.restart(history.load(), history.standing(voter, false).promisedEpoch());
+                history.restart(history.load(), history.promisedEpoch());
                 EmbeddedServer server = EmbeddedServer.start(config(voter), history);
                 return server::shutdown;
             });

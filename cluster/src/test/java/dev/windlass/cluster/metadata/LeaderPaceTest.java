@@ -1,0 +1,38 @@
+package dev.windlass.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class LeaderPaceTest {
+    @Test
+    void aQuickLeaderStaysThroughALonePause() {
+        assertThat(secondsOfSteppingDown(100, now -> now == 10_000 ? 1_400 : 100))
+                .isEmpty();
+    }
+
+    @Test
+    void aLeaderWithSlowCommitsStepsDownOnceAMinute() {
+        assertThat(secondsOfSteppingDown(1_000, _ -> 100)).containsExactly(4L, 64L);
+    }
+
+    @Test
+    void aLeaderThatIsMostlyPausedStepsDown() {
+        assertThat(secondsOfSteppingDown(0, _ -> 1_000)).containsExactly(4L, 64L);
+    }
+
+    /** Watches a leader that proposes a write every millisecond, for 100 s. */
+    private static List<Long> secondsOfSteppingDown(long commitMillis, LongUnaryOperator millisToNextLook) {
+        LeaderPace pace = new LeaderPace();
+        List<Long> seconds = new ArrayList<>();
+        for (long now = 0; now < 100_000; now += millisToNextLook.applyAsLong(now)) {
+            if (pace.isTooSlow(now, now, now - commitMillis)) {
+                seconds.add(now / 1_000);
+            }
+        }
+        return seconds;
+    }
+}
