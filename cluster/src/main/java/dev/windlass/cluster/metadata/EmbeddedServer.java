@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** One run of a ZooKeeper server, on a {@link History} that has passed the boot gate. */
 final class EmbeddedServer extends QuorumPeer {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedServer.class);
-    private static final Duration ABSTENTION = Duration.ofSeconds(2);
+    private static final Duration ABSTENTION = Duration.ofMillis(1_500);
     private static final int FAST_LEADER_ELECTION = 3;
     private static final int UNLIMITED_CONNECTIONS = 0;
     /** After an election, every node of a large cluster connects at once. */
@@ -35,7 +35,7 @@ final class EmbeddedServer extends QuorumPeer {
     private final History history;
     private final HistoryWriter writer;
     private final ZKDatabase database;
-    private volatile boolean abstaining;
+    private boolean abstaining;
 
     private EmbeddedServer(History history) throws IOException {
         this.history = history;
@@ -92,7 +92,6 @@ final class EmbeddedServer extends QuorumPeer {
         } else if (pace.isTooSlow(
                 Time.currentElapsedTime(), leading.getLastProposed(), database.getDataTreeLastProcessedZxid())) {
             LOG.warn("Node {} is slow to commit metadata, so it lets another voter lead", getMyId());
-            abstaining = true;
             stepDown();
         }
     }
@@ -118,7 +117,10 @@ final class EmbeddedServer extends QuorumPeer {
         writer.joinEpoch(epoch, database);
     }
 
-    /** A leader that has given way sits out the election, which it would otherwise win again. */
+    /**
+     * A leader that has stopped leading is the likely cause, so it sits out the next election. It could win again, even if it
+     * can only send and not hear.
+     */
     @Override
     protected Election makeLEStrategy() {
         if (abstaining) {
@@ -138,6 +140,8 @@ final class EmbeddedServer extends QuorumPeer {
      */
     @Override
     protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+        // With fewer than three voters, no election can end without this one.
+        abstaining = getView().size() >= 3;
         return new Leader(this, new LeaderZooKeeperServer(files, this, database)) {
             @Override
             public long getEpochToPropose(long voter, long promised) throws InterruptedException, IOException {

@@ -20,6 +20,8 @@ final class GateServer implements Closeable {
 
     private final RareLog refusals = new RareLog(LOG);
     private final Semaphore conversations = new Semaphore(MAX_CONVERSATIONS);
+    private final Thread acceptor =
+            Thread.ofPlatform().name("boot-gate").daemon().unstarted(this::accept);
     private final ServerSocket listener;
     private final NodeConfig config;
     private final Supplier<Standing> standing;
@@ -33,12 +35,18 @@ final class GateServer implements Closeable {
     }
 
     void start() {
-        Thread.ofPlatform().name("boot-gate").daemon().start(this::accept);
+        acceptor.start();
     }
 
     @Override
     public void close() throws IOException {
         listener.close();
+        try {
+            // The port stays taken until the thread that waits on it has woken.
+            acceptor.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void accept() {

@@ -11,49 +11,38 @@ import java.time.Duration;
  */
 final class LeaderPace {
     private static final Duration SLOW = Duration.ofMillis(400);
-    /** A leader that has been slow for over half of this is too slow. One pause is not enough. */
-    private static final Duration PERIOD = Duration.ofSeconds(4);
+    /** Slow time counts against a leader, and other time for it. It takes more than one pause to reach this. */
+    private static final Duration MAX_DEBT = Duration.ofMillis(2_500);
     /** If all voters are slow, elections only make it worse, so a voter does not often give way. */
     private static final Duration REST = Duration.ofMinutes(1);
 
     private boolean timing;
     private long timedPosition;
     private long timedSinceMillis;
-    private long periodStartMillis;
-    private long slowMillis;
+    private long debtMillis;
     private long restEndMillis = Long.MIN_VALUE;
 
     /** Takes one look at a leader's progress, and tells whether it should step down. Call it every 100 ms or so. */
     boolean isTooSlow(long nowMillis, long proposed, long committed) {
-        if (!timing) {
-            timing = true;
-            startPeriod(nowMillis);
-        } else if (committed < timedPosition) {
+        if (timing && committed < timedPosition) {
             return false;
-        } else if (nowMillis - timedSinceMillis > SLOW.toMillis()) {
-            slowMillis += nowMillis - timedSinceMillis;
         }
+        long tookMillis = timing ? nowMillis - timedSinceMillis : 0;
+        debtMillis = Math.clamp(
+                debtMillis + (tookMillis > SLOW.toMillis() ? tookMillis : -tookMillis), 0, MAX_DEBT.toMillis());
+        timing = true;
         timedPosition = proposed;
         timedSinceMillis = nowMillis;
-        long periodMillis = nowMillis - periodStartMillis;
-        if (periodMillis < PERIOD.toMillis()) {
+        if (debtMillis < MAX_DEBT.toMillis() || nowMillis < restEndMillis) {
             return false;
         }
-        boolean tooSlow = slowMillis > periodMillis / 2 && nowMillis >= restEndMillis;
-        if (tooSlow) {
-            restEndMillis = nowMillis + REST.toMillis();
-        }
-        startPeriod(nowMillis);
-        return tooSlow;
+        restEndMillis = nowMillis + REST.toMillis();
+        return true;
     }
 
     /** Forgets what has been timed, because this voter does not lead or could not be replaced. */
     void reset() {
         timing = false;
-    }
-
-    private void startPeriod(long nowMillis) {
-        periodStartMillis = nowMillis;
-        slowMillis = 0;
+        debtMillis = 0;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.cluster.Port;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
@@ -82,6 +83,20 @@ class BootGateTest {
             }
             voters.awaitServing(voters.all());
             counter.advance(voters.client(0), 1);
+        }
+    }
+
+    @Test
+    void aStoppedVoterHasFreedItsPorts() throws Exception {
+        try (Voters voters = new Voters(root, 1)) {
+            for (int run = 0; run < 10; run++) {
+                Voter voter = Voter.start(voters.config(0));
+                voters.awaitServing(0);
+                voter.close();
+                for (Port port : Port.values()) {
+                    voters.config(0).listen(port).close();
+                }
+            }
         }
     }
 

@@ -16,12 +16,12 @@ class LeaderPaceTest {
 
     @Test
     void aLeaderWithSlowCommitsStepsDownOnceAMinute() {
-        assertThat(secondsOfSteppingDown(1_000, _ -> 100)).containsExactly(4L, 64L);
+        assertThat(secondsOfSteppingDown(1_000, _ -> 100)).containsExactly(3L, 63L);
     }
 
     @Test
     void aLeaderThatIsMostlyPausedStepsDown() {
-        assertThat(secondsOfSteppingDown(0, _ -> 1_000)).containsExactly(4L, 64L);
+        assertThat(secondsOfSteppingDown(0, _ -> 1_000)).containsExactly(3L, 63L);
     }
 
     /** Watches a leader that proposes a write every millisecond, for 100 s. */

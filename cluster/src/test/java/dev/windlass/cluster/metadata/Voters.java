@@ -152,7 +152,13 @@ final class Voters implements AutoCloseable {
 
     void awaitServing(int... voters) throws Exception {
         for (int voter : voters) {
-            await("voter " + voter + " to serve", () -> !role(voter).isEmpty());
+            await("voter " + voter + " to serve", () -> {
+                if (embedded.containsKey(voter) && passedGate(voter)) {
+                    // Throws whatever kept it from starting.
+                    embedded.get(voter).running.get();
+                }
+                return !role(voter).isEmpty();
+            });
         }
     }
 
