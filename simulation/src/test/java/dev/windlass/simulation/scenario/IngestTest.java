@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.world.Topology;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Verdicts under wrong clocks, overload and kills. */
+/** Verdicts under wrong clocks, cuts, overload and kills. */
 class IngestTest {
     private static final long DAY_MILLIS = 86_400_000;
 
@@ -49,6 +51,31 @@ class IngestTest {
             s.world.sleep(20_000);
             assertThat(s.clients.status().coordinator()).isEqualTo(coordinator + 1);
             s.clients.verify(10);
+        });
+    }
+
+    /** Most voters are cut off one by one, so nobody fences the six other nodes, and their ledgers go on working. */
+    @Test
+    void nodesThatCannotReachMostVotersStopAcknowledging() {
+        Scenario s = new Scenario(1);
+        s.nodes = 9;
+        s.partitions = 36;
+        s.run(() -> {
+            Topology topology = s.cluster.site().topology();
+            List<Integer> lostVoters = List.of(2, 3, 4);
+            lostVoters.forEach(voter -> topology.cut(List.of(voter), s.cluster.nodes()));
+            topology.cut(s.cluster.nodes(), lostVoters);
+            s.world.sleep(5_000);
+            List<CompletableFuture<Void>> submissions = IntStream.range(0, 50)
+                    .mapToObj(_ -> s.world.fork(() -> s.submit(0, 1)))
+                    .toList();
+            s.world.sleep(10_000);
+            assertThat(submissions).noneMatch(CompletableFuture::isDone);
+
+            lostVoters.forEach(voter -> topology.mend(List.of(voter), s.cluster.nodes()));
+            topology.mend(s.cluster.nodes(), lostVoters);
+            s.clients.expect("get the verdicts", () -> submissions.forEach(CompletableFuture::join));
+            s.clients.verify(1);
         });
     }
 

@@ -3,19 +3,22 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Rows;
+import dev.windlass.api.TableSpec;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.NodeProcess;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Each test repeats one run, with the kill one step later each time, until the run ends before the kill. */
+/** Most tests here repeat one run, with the kill one step later each time, until the run ends before the kill. */
 class KillAtEveryStepTest {
     private static final int DOWN_MILLIS = 5_000;
 
@@ -91,6 +94,34 @@ class KillAtEveryStepTest {
             s.clients.verify(3);
         });
         return stepsSeen[0] > step;
+    }
+
+    /** The job need not be deterministic. Here its first attempt writes to partitions that its second leaves alone. */
+    @Test
+    void changesThatWereSyncedButNeverCommittedDoNotComeBackAfterARestart() {
+        Scenario s = new Scenario(1);
+        s.workload = new Sums(40, 1, 1, true);
+        boolean[] firstAttempt = {true};
+        s.probe.finish = (place, finish) -> {
+            if (firstAttempt[0] && place.stage() > Scenario.SUMS_LOOP) {
+                finish.table(new TableSpec("balances", 3)).insert(-1);
+            }
+        };
+        s.run(() -> {
+            s.submit(0, 1);
+            int[] appends = {0};
+            s.meter().set((operation, actor) -> {
+                if (operation == Operation.LEDGER_APPEND && ++appends[0] == s.partitions) {
+                    firstAttempt[0] = false;
+                    s.crash(actor, DOWN_MILLIS);
+                }
+                return !firstAttempt[0];
+            });
+            s.clients.publish(0);
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), DOWN_MILLIS));
+            s.clients.verify(1);
+        });
+        assertThat(firstAttempt[0]).isFalse();
     }
 
     private static void kill(Scenario s, Victim victim, NodeProcess actor, NodeProcess coordinator) {
