@@ -1,0 +1,25 @@
+# Counting a Kafka record once
+
+**Problem.** The cluster removes repeats by a batch's key, not link by link. After a crash the next reader starts at the same
+offset, but more records have arrived, so it would cut a longer batch, under another key, and the overlap would count twice.
+
+| Option | Why not |
+|---|---|
+| A key for each record | The cluster keeps every key for an hour: 1.4 billion at 400,000 links a second. |
+| Cut at multiples of N offsets | A quiet partition never fills its batch. |
+| Kafka transactions | They cover writes to Kafka, not to the cluster. |
+| Offsets stored in the cluster | The engine would have to know about Kafka, and Kafka's lag tools would see nothing. |
+
+**Choice.** Commit the batch's key and end in the offset's metadata before sending it. Kafka refuses a commit from a member
+that has lost the partition, so no batch is ever sent that the successor does not know of. The same metadata carries the
+partition's time, so any member can compute the watermark for the whole topic with no channel between members.
+
+The source drives the manual clock, live as well, because that needs nothing from the engine to hold a window open. A first
+rule gave a lagging partition the full hold for every window, with which one dead partition puts the cluster further behind
+for ever. It is now left behind once, and holds again when it has caught up.
+
+**Measured.** 4 million links in 8 partitions, half of them in one, into five real nodes, on a shared machine with a load
+average of 100 to 190. Two sources were started and one was killed. A first run took 50 s with no dead letters. A second took
+61 s, and each of its 200 windows held exactly 20,000 links, though the killed source had confirmed nothing by then. That is
+65,000 to 80,000 links a second, with about 10 s of it spent waiting for the dead member's session to end. A partition has
+one batch of 8,000 under way at a time, with two commits around it, and I believe that to be the limit but did not measure it.
