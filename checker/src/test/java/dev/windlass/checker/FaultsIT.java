@@ -1,0 +1,60 @@
+package dev.windlass.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Five real nodes keep every promise through mixed faults. It asserts right answers and recovery, never speed. */
+class FaultsIT {
+    private static final int PORTS = 51;
+
+    @Test
+    void fiveNodesKeepEveryPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        var report = new StringWriter();
+
+        int exitCode = Main.commandLine()
+                .setOut(new PrintWriter(report, true))
+                .execute(
+                        "local",
+                        "brief",
+                        "--dir=" + directory.resolve("run"),
+                        "--launcher=" + Path.of(System.getProperty("windlass.root"), "windlass"),
+                        "--port=" + freePorts(),
+                        "--window=2s",
+                        "--rate=1000",
+                        "--min-faults=4",
+                        "--min-windows=10",
+                        // How many links a starved machine delivers within the grace is a matter of speed.
+                        "--max-late-share=1");
+
+        System.out.println(report);
+        assertThat(exitCode).as("%s%nThe logs are in %s", report, directory).isZero();
+    }
+
+    /** Below the range from which the system draws the ports of outgoing connections. */
+    private static int freePorts() {
+        return ThreadLocalRandom.current()
+                .ints(100, 10_000, 20_000)
+                .filter(first -> IntStream.range(first, first + PORTS).allMatch(FaultsIT::isFree))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

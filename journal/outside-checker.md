@@ -1,0 +1,46 @@
+# An outside checker whose history holds no links
+
+## The problem
+
+The checker must judge 30 minutes at tens of thousands of links a second, about 90 million links, while the nodes' clocks
+may be wrong. It was written from the interface and the manual, before the product ran, and without reading its code.
+
+## Decisions
+
+**A batch is five numbers.** Storing every link sent would take about 2 GB at 24 bytes each, and every export as much again.
+Instead the links are a pure function of the seed and the batch, and the verifier expands them again. A synthetic history of
+90,000 batches and 90 million links, without reads, is 31 MB, and is verified in 52 s with a 2 GB heap on a busy machine. The
+price: the history's version also covers the generator. Storing links was only costed on paper.
+
+**An export is a count and a hash.** A label export's hash is the sum of `hash(account) * hash(label)`. Being a product, it
+can be kept up in the union-find: a merge of any size is one subtraction and one addition for each side. So every export of
+every window is compared at no cost that grows with the graph. The price: a mismatch names no row. Lookups do.
+
+**Bounds instead of clocks.** A verdict was reached at some moment between a batch's making and its answer. From the order of
+its own calls the checker knows which windows had surely closed by the first, and on the manual clock which may have by the
+second. A verdict is wrong only if no moment in between excuses it. The cluster's time is used only when the run says how
+wrong it can be. Outages are found the same way, as 10 s without any verdict, so it needs no word from whoever injects faults.
+
+**Checking too little fails.** A cluster that answers 503 to everything breaks no promise of safety. So every window must be
+read in full, and at most 1% of timely links may be refused.
+
+## What it found
+
+No run gave a wrong answer. What it found was time.
+
+- **The hold after an outage never ended.** With no fault at all, 45 s after the first start, every window was still held open,
+  with a median lag of 8.5 s and 0.1 s once the load stopped. About 1% of the checker's links lag the watermark. Each one let
+  into a held window renewed its quiet timer, and by then the next window was due. The checker's stragglers were meant to race
+  with the close, not to find this. The hold now lasts only while due windows get more than 5% of the arriving links. With
+  that, and a node lost for good, the median lag was 0.26 s and the worst 9.8 s.
+- **A window's links streamed at about 10,000 rows a second**, while labels ran at 100,000 to 250,000 in the same run, at a load
+  average of 200. The rule on coverage found it: the reader of every window fell behind the writers. It now reads four at once.
+- **A node's return interrupted ingest again**, for a second or more, so each fault cost two outages.
+
+## Its own mistakes
+
+- On the manual clock its senders drained a backlog ahead of their own watermark, and 3.4% of timely links came back `future`,
+  rightly. They now wait for the horizon.
+- It counted the cluster's first start as the lag of windows that fell due before any load. It now begins when the cluster is ready.
+- One paused node "exited by itself" with SIGHUP, in the second in which the shell that had started the run in the background
+  ended. That fits the signal sent to a newly orphaned process group with a stopped member, and runs now get a session of their own.
