@@ -14,6 +14,8 @@
     <module>api</module>
     <module>traffic</module>
     <module>engine</module>
+    <module>testkit</module>
+    <module>examples</module>
     <module>components</module>
     <module>simulation</module>
     <module>cluster</module>

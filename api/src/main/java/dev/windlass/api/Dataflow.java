@@ -5,14 +5,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a job's definition: one source, and one chain of operators that follows it. */
 public final class Dataflow {
     private final Map<String, String> parameters;
     private final Map<String, Declaration> declarations = new LinkedHashMap<>();
     private final List<JobPlan.Stage> stages = new ArrayList<>();
-    private int inputWidth;
+    private final Set<String> askedFor = new TreeSet<>();
+    private @Nullable Format<?> input;
 
     Dataflow(Map<String, String> parameters) {
         this.parameters = Map.copyOf(parameters);
@@ -20,7 +25,32 @@ public final class Dataflow {
 
     /** Returns a setting that the job was started with. */
     public Optional<String> parameter(String name) {
+        askedFor.add(name);
         return Optional.ofNullable(parameters.get(name));
+    }
+
+    /**
+     * Returns a setting as {@code parser} reads it, if the job was started with it.
+     *
+     * @throws IllegalArgumentException if the parser does, with the setting's name added
+     */
+    public <T> Optional<T> parameter(String name, Function<String, T> parser) {
+        try {
+            return parameter(name).map(parser);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("The parameter '" + name + "' is not valid: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns a setting that the job cannot do without, or throws an {@link IllegalArgumentException}. */
+    public <T> T requiredParameter(String name, Function<String, T> parser) {
+        return parameter(name, parser)
+                .orElseThrow(() -> new IllegalArgumentException("The job needs the parameter '" + name + "'"));
+    }
+
+    /** Returns a name for the next declaration, which is the same on every node. It is not fit for stored state. */
+    public String nextName(String kind) {
+        return kind + "#" + declarations.size();
     }
 
     /** Makes channels, aggregates, tables, archives and queries available to the job's loops and readers. */
@@ -34,14 +64,25 @@ public final class Dataflow {
     }
 
     /**
+     * Returns the records that clients send, in the columns of the type's {@link Schema}. Each comes with a time, which
+     * picks its window. A component named {@code time} gets that time, in milliseconds since 1970.
+     */
+    public <T> Stream<T> source(Class<T> type) {
+        Schema<T> schema = Schema.of(type);
+        // A cluster refuses a job with other tables. So this empty one keeps logged input from being misread.
+        declare(new TableSpec("input.v1" + schema.layout(), 1));
+        return source(new SourceFormat<>(schema));
+    }
+
+    /**
      * Returns the records that clients send. Field 0 of each is its time, in milliseconds since 1970. They are spread
      * over the partitions batch by batch, whatever their content.
      */
     public <T> Stream<T> source(Format<T> format) {
-        if (inputWidth != 0) {
+        if (input != null) {
             throw new IllegalStateException("A job has only one source");
         }
-        inputWidth = format.width();
+        input = format;
         return new Stream<>(this, 0, format, UnaryOperator.identity());
     }
 
@@ -53,9 +94,14 @@ public final class Dataflow {
     }
 
     JobPlan plan() {
-        if (stages.isEmpty()) {
+        if (input == null || stages.isEmpty()) {
             throw new IllegalStateException("The job does nothing: end its stream with iterate or sink");
         }
-        return new JobPlan(inputWidth, List.copyOf(stages), List.copyOf(declarations.values()));
+        for (String name : new TreeSet<>(parameters.keySet())) {
+            if (!askedFor.contains(name)) {
+                throw new IllegalArgumentException("The job has no parameter '" + name + "'. It has " + askedFor);
+            }
+        }
+        return new JobPlan(input, List.copyOf(stages), List.copyOf(declarations.values()));
     }
 }

@@ -1,7 +1,8 @@
 package dev.windlass.api;
 
 /**
- * Gives rows a type. A value exists as an object only while one of the job's functions looks at it.
+ * Gives rows a type. A value exists as an object only while one of the job's functions looks at it. {@link Schema} derives
+ * a format from a type.
  *
  * @param <T> the type of value that a row stands for
  */

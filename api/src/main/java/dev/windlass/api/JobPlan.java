@@ -7,9 +7,9 @@ import java.util.function.UnaryOperator;
 /**
  * A job in the form that the engine runs: a chain of loops. Every other operator is lowered to these.
  *
- * @param inputWidth the number of fields in a row of the source
+ * @param input the format of the source
  */
-public record JobPlan(int inputWidth, List<Stage> stages, List<Declaration> declarations) {
+public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> declarations) {
     /** One loop, and the maps and filters that lead up to it. */
     public record Stage(UnaryOperator<Rows> transform, Loop.Factory loop) {}
 
@@ -17,6 +17,11 @@ public record JobPlan(int inputWidth, List<Stage> stages, List<Declaration> decl
         Dataflow flow = new Dataflow(parameters);
         job.define(flow);
         return flow.plan();
+    }
+
+    /** Returns the number of fields in a row of the source. */
+    public int inputWidth() {
+        return input.width();
     }
 
     /** Returns the declarations of one kind, in the order in which the job made them. */

@@ -23,6 +23,25 @@ public final class Stream<T> {
         this.transform = transform;
     }
 
+    /** Returns the dataflow that this stream is part of. */
+    public Dataflow flow() {
+        return flow;
+    }
+
+    public Format<T> format() {
+        return format;
+    }
+
+    /** Returns the same rows, read in another format. */
+    public <R> Stream<R> as(Format<R> otherFormat) {
+        return new Stream<>(flow, stage, otherFormat, transform);
+    }
+
+    /** Maps each record to a value of a type that has a {@link Schema}. */
+    public <R> Stream<R> map(Class<R> resultType, Function<? super T, ? extends R> function) {
+        return map(Schema.of(resultType), function);
+    }
+
     public <R> Stream<R> map(Format<R> resultFormat, Function<? super T, ? extends R> function) {
         return new Stream<>(flow, stage, resultFormat, batch -> {
             Rows in = transform.apply(batch);

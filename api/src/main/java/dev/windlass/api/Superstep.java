@@ -5,6 +5,9 @@ public interface Superstep extends LoopPhase {
     /** Returns 0 for the entry, and counts up from there. */
     int number();
 
+    /** Tells whether the limit on supersteps will fail the window if the loop does not end with this one. */
+    boolean isLastAllowed();
+
     /**
      * Returns the messages that the previous superstep sent to this partition, in batches that must not be changed. They
      * can be read more than once. Any that this call does not keep are gone.

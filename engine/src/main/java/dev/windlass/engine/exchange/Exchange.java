@@ -136,7 +136,13 @@ public final class Exchange implements AutoCloseable {
                             .toList();
         }
         waitingFor = "";
-        return arrivals.tallies.values().stream().reduce(own, (left, right) -> left.plus(right, node.catalog()));
+        // In the order of the members, so that a floating-point aggregate is rounded alike by all who fold the same
+        // parts.
+        SortedMap<Integer, Tally> parts = new TreeMap<>(arrivals.tallies);
+        parts.put(self, own);
+        return parts.values().stream()
+                .reduce((left, right) -> left.plus(right, node.catalog()))
+                .orElseThrow();
     }
 
     private void send(Barrier barrier, Grid.Hop hop, int target, Deque<Mail.Parcel> parcels, Tally tally) {

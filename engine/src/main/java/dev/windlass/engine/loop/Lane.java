@@ -20,9 +20,11 @@ final class Lane {
     private final long outboxBytes;
     private final @Nullable SortingOutbox[] outboxes;
     private final long[] aggregates;
+    private final boolean lastAllowed;
     private boolean votedToContinue;
 
-    Lane(Catalog catalog, int partitions, Mail mail, long bufferBytes) {
+    Lane(Catalog catalog, int partitions, Mail mail, long bufferBytes, boolean lastAllowed) {
+        this.lastAllowed = lastAllowed;
         this.catalog = catalog;
         this.partitions = partitions;
         this.mail = mail;
@@ -45,6 +47,10 @@ final class Lane {
 
     void contribute(Aggregate aggregate, long value) {
         catalog.contribute(aggregates, aggregate, value);
+    }
+
+    boolean isLastAllowed() {
+        return lastAllowed;
     }
 
     void voteToContinue() {

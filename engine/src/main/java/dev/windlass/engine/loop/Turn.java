@@ -84,6 +84,11 @@ abstract sealed class Turn implements LoopPhase {
         }
 
         @Override
+        public boolean isLastAllowed() {
+            return lane.isLastAllowed();
+        }
+
+        @Override
         public Iterable<Rows> inbox(Channel channel) {
             int channelNumber = catalog.numberOf(channel);
             List<Mail.Parcel> own = new ArrayList<>();

@@ -53,7 +53,7 @@ public final class WindowLoop {
         List<Tally> tallies = Collections.synchronizedList(new ArrayList<>());
         AtomicInteger next = new AtomicInteger();
         threads.run(lanes(), () -> {
-            Lane lane = new Lane(catalog, limits.partitions(), outgoing, limits.bufferBytes());
+            Lane lane = new Lane(catalog, limits.partitions(), outgoing, limits.bufferBytes(), isLastAllowed());
             for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
                 Share share = shares.get(index);
                 if (position.barriers() == 0) {
@@ -77,7 +77,7 @@ public final class WindowLoop {
         int barriers = position.barriers() + 1;
         if (total.endsLoop()) {
             position = new Position(position.stage() + 1, 0, barriers, total.aggregates());
-        } else if (position.superstep() + 1 < limits.maxSupersteps()) {
+        } else if (!isLastAllowed()) {
             position = new Position(position.stage(), position.superstep() + 1, barriers, total.aggregates());
         } else {
             throw new EngineException(
@@ -129,6 +129,10 @@ public final class WindowLoop {
             case CutPart.Feedback(int channel, Rows messages) ->
                 inbox.post(share.state().partition(), channel, messages);
         }
+    }
+
+    private boolean isLastAllowed() {
+        return position.superstep() + 1 >= limits.maxSupersteps();
     }
 
     private int lanes() {

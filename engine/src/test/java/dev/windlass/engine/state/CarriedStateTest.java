@@ -9,6 +9,7 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Schema;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
@@ -31,7 +32,7 @@ class CarriedStateTest {
     private static final ArchiveSpec ARCHIVE = new ArchiveSpec("archive", 1);
     private static final int KEYS = 600;
 
-    private static final JobPlan JOB = new JobPlan(1, List.of(), List.of(TABLE, ARCHIVE));
+    private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(TABLE, ARCHIVE));
 
     private record Contents(Map<Long, Long> table, List<Long> archive) {
         Contents copy() {

@@ -26,7 +26,7 @@ final class Probe {
         List<JobPlan.Stage> stages = IntStream.range(0, plan.stages().size())
                 .mapToObj(index -> probed(index, plan.stages().get(index)))
                 .toList();
-        return new JobPlan(plan.inputWidth(), stages, plan.declarations());
+        return new JobPlan(plan.input(), stages, plan.declarations());
     }
 
     private JobPlan.Stage probed(int index, JobPlan.Stage stage) {

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.windlass</groupId>
+    <artifactId>windlass-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>windlass-examples</artifactId>
+  <description>Example jobs, on the public API only.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,136 @@
+package dev.windlass.examples;
+
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Job;
+import dev.windlass.api.Keys;
+import dev.windlass.api.keyed.Key;
+import dev.windlass.api.keyed.KeyedLoop;
+import dev.windlass.api.keyed.Messages;
+import dev.windlass.api.keyed.State;
+import dev.windlass.api.keyed.Store;
+import dev.windlass.api.keyed.Total;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The {@code k} centres of each window's points, by Lloyd's algorithm, starting from the previous window's centres. The
+ * first window starts from points chosen at random. A centre that no point is nearest to stays where it is.
+ *
+ * <p>Keys are small numbers, and each plays two parts: it holds a shard of the points, and it may be a centre. Centres
+ * move in odd rounds, and shards assign their points in even ones.
+ */
+public final class KMeans implements Job {
+    public static final Store<Integer, Point> CENTRES = Store.carried("centres", Integer.class, Point.class);
+
+    private static final int SHARDS = 64;
+    private static final int MAX_K = 10_000;
+    private static final int MAX_ITERATIONS = 300;
+
+    /** A centre has settled once it moves by less than this share of its distance from the origin. */
+    private static final double TOLERANCE = 1e-9;
+
+    public record Point(double x, double y) {
+        public Point {
+            if (!Double.isFinite(x) || !Double.isFinite(y)) {
+                throw new IllegalArgumentException("x and y must be finite");
+            }
+        }
+
+        double squaredDistanceTo(Point other) {
+            return (x - other.x) * (x - other.x) + (y - other.y) * (y - other.y);
+        }
+
+        long hash(long salt) {
+            return Keys.mix(Keys.mix(Double.doubleToLongBits(x) + salt) + Double.doubleToLongBits(y));
+        }
+    }
+
+    private record Centre(int id, Point place) {}
+
+    /** A point that a new centre may start from. The lowest ticket wins. */
+    private record Seed(long ticket, Point place) {}
+
+    private record Sum(double x, double y, long count) {
+        Sum plus(Sum other) {
+            return new Sum(x + other.x, y + other.y, count + other.count);
+        }
+    }
+
+    @Override
+    public void define(Dataflow flow) {
+        int k = flow.requiredParameter("k", Integer::parseInt);
+        if (k < 1 || k > MAX_K) {
+            throw new IllegalArgumentException("k must be from 1 to " + MAX_K);
+        }
+        KeyedLoop<Integer, Point> loop = KeyedLoop.over(
+                flow.source(Point.class),
+                Integer.class,
+                Point.class,
+                (point, to) -> to.accept(Math.floorMod(point.hash(-1), SHARDS), point));
+        Lloyd lloyd = new Lloyd(
+                k,
+                loop.messages(Seed.class, BinaryOperator.minBy(Comparator.comparingLong(Seed::ticket))),
+                loop.messages(Centre.class),
+                loop.messages(Sum.class, Sum::plus),
+                loop.state(CENTRES),
+                loop.longSum());
+
+        loop.include(IntStream.range(0, k).boxed().toList())
+                .entry(lloyd::offerSeeds)
+                .step(key -> {
+                    if (key.round() % 2 == 0) {
+                        lloyd.assign(key);
+                    } else if (key.id() < k) {
+                        lloyd.move(key);
+                    }
+                })
+                .until(totals -> totals.total(lloyd.settled) == k)
+                .rounds(1 + 2 * MAX_ITERATIONS);
+    }
+
+    private record Lloyd(
+            int k,
+            Messages<Integer, Seed> seeds,
+            Messages<Integer, Centre> centres,
+            Messages<Integer, Sum> sums,
+            State<Point> place,
+            Total.OfLong settled) {
+        void offerSeeds(Key<Integer, Point> shard) {
+            for (Point point : shard.input()) {
+                IntStream.range(0, k).forEach(id -> shard.send(seeds, id, new Seed(point.hash(id), point)));
+            }
+        }
+
+        void move(Key<Integer, Point> centre) {
+            Point old = centre.get(place);
+            Point now = old != null ? old : centre.received(seeds).getFirst().place();
+            for (Sum sum : centre.received(sums)) {
+                now = new Point(sum.x() / sum.count(), sum.y() / sum.count());
+            }
+            if (old != null
+                    && centre.round() > 1
+                    && Math.sqrt(now.squaredDistanceTo(old)) <= TOLERANCE * Math.hypot(now.x(), now.y())) {
+                centre.add(settled, 1);
+            }
+            centre.set(place, now);
+            for (int shard = 0; shard < SHARDS; shard++) {
+                centre.send(centres, shard, new Centre(centre.id(), now));
+            }
+        }
+
+        void assign(Key<Integer, Point> shard) {
+            // In order, so that a tie goes the same way in every shard and round.
+            List<Centre> all = shard.received(centres).stream()
+                    .sorted(Comparator.comparingInt(Centre::id))
+                    .toList();
+            for (Point point : shard.input()) {
+                Centre nearest = Collections.min(
+                        all, Comparator.comparingDouble(centre -> point.squaredDistanceTo(centre.place())));
+                shard.send(sums, nearest.id(), new Sum(point.x(), point.y(), 1));
+            }
+        }
+    }
+}

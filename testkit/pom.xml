@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.windlass</groupId>
+    <artifactId>windlass-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>windlass-testkit</artifactId>
+  <description>Runs a job inside a unit test, and crashes it at every superstep if asked.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
