@@ -14,12 +14,12 @@ offset, but more records have arrived, so it would cut a longer batch, under ano
 that has lost the partition, so no batch is ever sent that the successor does not know of. The same metadata carries the
 partition's time, so any member can compute the watermark for the whole topic with no channel between members.
 
-The source drives the manual clock, live as well, because that needs nothing from the engine to hold a window open. A first
-rule gave a lagging partition the full hold for every window, with which one dead partition puts the cluster further behind
+The source drives the manual clock, live as well, because that needs nothing from the engine to hold a window open. My first
+plan gave a lagging partition the full hold for every window, with which one dead partition puts the cluster further behind
 for ever. It is now left behind once, and holds again when it has caught up.
 
 **Measured.** 4 million links in 8 partitions, half of them in one, into five real nodes, on a shared machine with a load
 average of 100 to 190. Two sources were started and one was killed. A first run took 50 s with no dead letters. A second took
-61 s, and each of its 200 windows held exactly 20,000 links, though the killed source had confirmed nothing by then. That is
+61 s, and each of its 200 windows held exactly 20,000 links, though the survivor saw every verdict, so the kill came too early to prove much. That is
 65,000 to 80,000 links a second, with about 10 s of it spent waiting for the dead member's session to end. A partition has
 one batch of 8,000 under way at a time, with two commits around it, and I believe that to be the limit but did not measure it.

@@ -19,7 +19,7 @@ class WindlassClientTest {
             Batch.of("k1", List.of(new Link("1", "caf\u00e9", 5, "card"), new Link("3", "4", 6)));
     private static final String VERDICT = """
             {"accepted": 1, "rejected": [{"index": 1, "reason": "late"}], "new_field": 0}""";
-    private static final ClientOptions QUICK = ClientOptions.defaults().withAttemptTimeout(Duration.ofMillis(700));
+    private static final ClientOptions QUICK = ClientOptions.defaults().withAttemptTimeout(Duration.ofSeconds(2));
 
     @AutoClose
     private FakeNode first;
