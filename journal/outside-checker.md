@@ -26,7 +26,7 @@ read in full, and at most 1% of timely links may be refused.
 
 ## What it found
 
-No run gave a wrong answer. What it found was time.
+No run gave a wrong answer. What it found was delay.
 
 - **The hold after an outage never ended.** With no fault at all, 45 s after the first start, every window was still held open,
   with a median lag of 8.5 s and 0.1 s once the load stopped. About 1% of the checker's links lag the watermark. Each one let
@@ -36,6 +36,9 @@ No run gave a wrong answer. What it found was time.
 - **A window's links streamed at about 10,000 rows a second**, while labels ran at 100,000 to 250,000 in the same run, at a load
   average of 200. The rule on coverage found it: the reader of every window fell behind the writers. It now reads four at once.
 - **A node's return interrupted ingest again**, for a second or more, so each fault cost two outages.
+- **One flipped bit kept a node from ever healing.** With a damaged RocksDB manifest the bookie's first start failed, and every retry
+  on a fresh store at the same path failed on a lock that the process still held. The node neither stopped nor became fully
+  replicated. It came from drawing the file to damage among all of a node's files, rather than the ones known to hold data.
 
 ## Its own mistakes
 
