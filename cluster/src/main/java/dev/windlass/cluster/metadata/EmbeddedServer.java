@@ -11,8 +11,6 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.zookeeper.common.Time;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
-import org.apache.zookeeper.server.Request;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
@@ -34,18 +32,13 @@ final class EmbeddedServer extends QuorumPeer {
     private final LeaderPace pace = new LeaderPace();
     private final History history;
     private final HistoryWriter writer;
-    private final ZKDatabase database;
+    private final Replica database;
     private boolean abstaining;
 
     private EmbeddedServer(History history) throws IOException {
         this.history = history;
         this.writer = new HistoryWriter(history);
-        this.database = new ZKDatabase(writer) {
-            @Override
-            public void addCommittedProposal(Request request) {
-                // Followers are always sent the whole state, so the last 500 writes need not be held in memory.
-            }
-        };
+        this.database = new Replica(writer);
     }
 
     static EmbeddedServer start(NodeConfig config, History history) throws IOException {

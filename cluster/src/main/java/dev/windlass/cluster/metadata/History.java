@@ -107,7 +107,7 @@ final class History {
     /** Makes an image the whole history, ready for ZooKeeper to start on. */
     void restart(Image image, long epoch) throws IOException {
         promise(epoch);
-        Path snapshot = writeSnapshot(image);
+        Path snapshot = writeSnapshot(image, () -> {});
         for (Path file : DurableFiles.list(directory)) {
             if (!file.equals(snapshot)) {
                 DurableFiles.deleteTree(file);
@@ -125,17 +125,21 @@ final class History {
         }
     }
 
-    /** Saves an image unless a later one has been saved, and deletes what it makes needless. */
-    void saveSnapshot(Image image) throws IOException {
+    /**
+     * Saves an image unless a later one has been saved, and deletes what it makes needless.
+     *
+     * @param check may refuse the image once it has been copied
+     */
+    void saveSnapshot(Image image, HistoryWriter.Step check) throws IOException {
         synchronized (snapshotLock) {
             if (image.position() <= snapshotPosition) {
                 return;
             }
-            Path snapshot = writeSnapshot(image);
-            advanceTo(image.position());
+            Path snapshot = writeSnapshot(image, check);
+            advanceTo(snapshotPosition);
             List<Path> parts = parts();
             File[] files = parts.stream().map(Path::toFile).toArray(File[]::new);
-            List<File> liveLogs = List.of(FileTxnLog.getLogFiles(files, image.position()));
+            List<File> liveLogs = List.of(FileTxnLog.getLogFiles(files, snapshotPosition));
             for (Path part : parts) {
                 if (!part.equals(snapshot) && !liveLogs.contains(part.toFile())) {
                     Files.delete(part);
@@ -158,13 +162,14 @@ final class History {
         }
     }
 
-    private Path writeSnapshot(Image image) throws IOException {
+    private Path writeSnapshot(Image image, HistoryWriter.Step check) throws IOException {
         Path draft = directory.resolve("draft-" + SNAPSHOT);
-        Path snapshot = directory.resolve(Util.makeSnapshotName(image.position()));
-        image.write(draft);
+        long written = image.write(draft);
+        check.run();
+        Path snapshot = directory.resolve(Util.makeSnapshotName(written));
         DurableFiles.sync(draft);
         DurableFiles.rename(draft, snapshot);
-        snapshotPosition = image.position();
+        snapshotPosition = written;
         return snapshot;
     }
 }

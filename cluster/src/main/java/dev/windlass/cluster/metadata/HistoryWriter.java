@@ -10,7 +10,6 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
@@ -24,7 +23,7 @@ final class HistoryWriter extends FileTxnSnapLog {
     /** Writers share it, and {@link #close} takes it alone, so that no stray thread writes into the next run. */
     private final ReadWriteLock open = new ReentrantReadWriteLock();
 
-    private boolean closed;
+    private volatile boolean closed;
     private volatile long appended;
     private volatile boolean logIsNew = true;
     private volatile boolean snapshotDue;
@@ -34,18 +33,18 @@ final class HistoryWriter extends FileTxnSnapLog {
         this.history = history;
     }
 
-    /** Completes when the disk fails. The server must then be stopped. */
+    /** Completes when the disk fails, or the state in memory proves wrong. The server must then be stopped. */
     CompletableFuture<Exception> failure() {
         return failure;
     }
 
     /** Saves the state with which this voter joins an epoch, which ends whatever it had logged in earlier ones. */
-    void joinEpoch(long epoch, ZKDatabase database) throws IOException {
-        long position = Math.max(database.getDataTreeLastProcessedZxid(), ZxidUtils.makeZxid(epoch, 0));
-        database.setlastProcessedZxid(position);
+    void joinEpoch(long epoch, Replica database) throws IOException {
+        database.setlastProcessedZxid(ZxidUtils.makeZxid(epoch, 0));
         guarded(() -> {
             beginLog();
-            history.saveSnapshot(new Image(position, database.getDataTree(), database.getSessionWithTimeOuts()));
+            history.saveSnapshot(
+                    new Image(database.getDataTree(), database.getSessionWithTimeOuts()), this::checkWorking);
         });
     }
 
@@ -90,7 +89,7 @@ final class HistoryWriter extends FileTxnSnapLog {
         if (snapshotDue && !sync && tree.lastProcessedZxid >= history.snapshotPosition()) {
             snapshotDue = false;
             try {
-                guarded(() -> history.saveSnapshot(new Image(tree.lastProcessedZxid, tree, sessions)));
+                guarded(() -> history.saveSnapshot(new Image(tree, sessions), this::checkWorking));
             } catch (IOException e) {
                 // ZooKeeper would answer the checked exception by ending the process, even for a full disk.
                 throw new UncheckedIOException(e);
@@ -104,9 +103,7 @@ final class HistoryWriter extends FileTxnSnapLog {
     public long fastForwardFromEdits(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
             throws IOException {
         if (tree.lastProcessedZxid < history.position()) {
-            tree.lastProcessedZxid = new Image(tree.lastProcessedZxid, tree, sessions)
-                    .replay(this)
-                    .position();
+            new Image(tree, sessions).replay(this);
         }
         if (tree.lastProcessedZxid < history.position()) {
             throw new IOException("The log has a gap after 0x" + Long.toHexString(tree.lastProcessedZxid));
@@ -140,15 +137,19 @@ final class HistoryWriter extends FileTxnSnapLog {
     void guarded(Step step) throws IOException {
         open.readLock().lock();
         try {
-            if (closed || failure.isDone()) {
-                throw new IOException("This ZooKeeper server is stopping");
-            }
+            checkWorking();
             step.run();
         } catch (IOException | RuntimeException e) {
             failure.complete(e);
             throw e;
         } finally {
             open.readLock().unlock();
+        }
+    }
+
+    void checkWorking() throws IOException {
+        if (closed || failure.isDone()) {
+            throw new IOException("This ZooKeeper server is stopping");
         }
     }
 

@@ -13,8 +13,8 @@ import org.apache.zookeeper.server.persistence.TxnLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** ZooKeeper's whole state at one position. */
-record Image(long position, DataTree tree, Map<Long, Integer> sessions) {
+/** ZooKeeper's whole state. Whoever changes or copies the tree holds its monitor, as {@link Replica} explains. */
+record Image(DataTree tree, Map<Long, Integer> sessions) {
     private static final Logger LOG = LoggerFactory.getLogger(Image.class);
 
     /**
@@ -27,44 +27,52 @@ record Image(long position, DataTree tree, Map<Long, Integer> sessions) {
         FileTxnSnapLog files = new FileTxnSnapLog(root.toFile(), root.toFile());
         try {
             Image snapshot = readSnapshot(files.getSnapDir());
-            return snapshot.position == 0 ? snapshot : snapshot.replay(files);
+            if (snapshot.position() > 0) {
+                snapshot.replay(files);
+            }
+            return snapshot;
         } finally {
             files.close();
         }
     }
 
-    /** Writes this image as a snapshot file, without syncing it. */
-    void write(Path file) throws IOException {
-        new FileSnap(file.toFile().getParentFile()).serialize(tree, sessions, file.toFile(), false);
+    long position() {
+        return tree.lastProcessedZxid;
+    }
+
+    /** Writes this image as a snapshot file, without syncing it, and returns the position that the file holds. */
+    long write(Path file) throws IOException {
+        synchronized (tree) {
+            new FileSnap(file.toFile().getParentFile()).serialize(tree, sessions, file.toFile(), false);
+            return position();
+        }
     }
 
     private static Image readSnapshot(File directory) {
         DataTree tree = new DataTree();
         Map<Long, Integer> sessions = new ConcurrentHashMap<>();
         try {
-            long position = new FileSnap(directory).deserialize(tree, sessions);
-            if (position >= 0) {
-                return new Image(position, tree, sessions);
+            if (new FileSnap(directory).deserialize(tree, sessions) >= 0) {
+                return new Image(tree, sessions);
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("The metadata snapshot in {} is damaged: {}", directory, e.toString());
         }
-        return new Image(0, new DataTree(), new ConcurrentHashMap<>());
+        return new Image(new DataTree(), new ConcurrentHashMap<>());
     }
 
-    /** Applies the logged writes that follow this image without a gap. The result takes over its tree. */
-    Image replay(FileTxnSnapLog files) {
-        long reached = position;
-        try (TxnLog.TxnIterator log = files.readTxnLog(reached + 1)) {
-            while (log.getHeader() != null && log.getHeader().getZxid() == reached + 1) {
-                files.processTransaction(log.getHeader(), tree, sessions, log.getTxn());
-                reached++;
-                log.next();
+    /** Applies the logged writes that follow this image without a gap. */
+    void replay(FileTxnSnapLog files) {
+        synchronized (tree) {
+            try (TxnLog.TxnIterator log = files.readTxnLog(position() + 1)) {
+                while (log.getHeader() != null && log.getHeader().getZxid() == position() + 1) {
+                    files.processTransaction(log.getHeader(), tree, sessions, log.getTxn());
+                    log.next();
+                }
+            } catch (IOException | KeeperException e) {
+                // A power cut, or a copy of a log that is being written, leaves such an end without any loss.
+                LOG.debug("The metadata log is unreadable after 0x{}", Long.toHexString(position()), e);
             }
-        } catch (IOException | KeeperException e) {
-            // A power cut, or a copy of a log that is being written, leaves such an end without any loss.
-            LOG.debug("The metadata log is unreadable after 0x{}", Long.toHexString(reached), e);
         }
-        return new Image(reached, tree, sessions);
     }
 }

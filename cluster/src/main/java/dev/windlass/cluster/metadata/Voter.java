@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps this node's ZooKeeper server running.
  *
- * <p>A server whose disk fails a write is stopped at once, so that it cannot win elections that it cannot lead. It
- * starts again, through the boot gate, when there is room. If it cannot be started, the process ends.
+ * <p>A server whose disk fails a write is stopped at once, so that it cannot win elections that it cannot lead. So is
+ * one whose state differs from its leader's. It starts again, through the boot gate, when there is room. If it cannot be started, the process ends.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -84,6 +84,12 @@ public final class Voter implements AutoCloseable {
         }
     }
 
+    /** Returns the running server, if there is one. */
+    @Nullable
+    EmbeddedServer server() {
+        return server;
+    }
+
     private Standing standing() {
         EmbeddedServer running = server;
         return history.standing(config.id(), running != null && running.isActive());
@@ -92,7 +98,10 @@ public final class Voter implements AutoCloseable {
     private void supervise() {
         try {
             while (true) {
-                LOG.error("Node {} stops voting, because its disk has failed: {}", config.id(), awaitFailure());
+                LOG.error(
+                        "Node {} stops voting until it has checked its metadata against the others: {}",
+                        config.id(),
+                        awaitFailure());
                 stopServer();
                 Thread.sleep(RETRY_INTERVAL);
                 startServer(history.load());

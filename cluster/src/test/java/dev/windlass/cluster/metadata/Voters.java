@@ -15,9 +15,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.DataTree;
 
 /** Real voters on loopback, in this process or in their own, and the faults that tests give them. */
 final class Voters implements AutoCloseable {
@@ -26,6 +29,7 @@ final class Voters implements AutoCloseable {
     private final Map<Integer, Embedded> embedded = new HashMap<>();
     private final Map<Integer, Process> processes = new HashMap<>();
     private final List<ZooKeeperMetadata> clients = new ArrayList<>();
+    private final List<Session> sessions = new ArrayList<>();
     private final Path root;
     private final int size;
     private final int firstPort;
@@ -53,6 +57,11 @@ final class Voters implements AutoCloseable {
         return config(voter).dataDir().resolve("metadata");
     }
 
+    /** Returns where a voter that has its own process logs. */
+    Path log(int voter) {
+        return root.resolve("node-" + voter + ".log");
+    }
+
     int[] all() {
         return IntStream.range(0, size).toArray();
     }
@@ -61,6 +70,15 @@ final class Voters implements AutoCloseable {
     Metadata client(int voter) {
         clients.add(new ZooKeeperMetadata(config(voter)));
         return clients.getLast();
+    }
+
+    /** Returns a session with this voter and no other. */
+    ZooKeeper session(int voter) throws Exception {
+        await("a session with voter " + voter, () -> {
+            sessions.add(new Session(voter, config(voter).self()));
+            return sessions.getLast().opened().get();
+        });
+        return sessions.getLast().client();
     }
 
     /** Starts voters in this process, without waiting for them to pass the gate. */
@@ -95,14 +113,24 @@ final class Voters implements AutoCloseable {
             processes.put(
                     voter,
                     new ProcessBuilder(command)
-                            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                            .redirectError(ProcessBuilder.Redirect.DISCARD)
+                            .redirectErrorStream(true)
+                            .redirectOutput(
+                                    ProcessBuilder.Redirect.appendTo(log(voter).toFile()))
                             .start());
         }
     }
 
     boolean passedGate(int voter) {
         return embedded.get(voter).running.isDone();
+    }
+
+    /** Returns the tree of a voter in this process. */
+    DataTree tree(int voter) throws Exception {
+        Voter running = (Voter) embedded.get(voter).running.get();
+        return Objects.requireNonNull(running.server())
+                .getActiveServer()
+                .getZKDatabase()
+                .getDataTree();
     }
 
     long pid(int voter) {
@@ -181,6 +209,7 @@ final class Voters implements AutoCloseable {
     @Override
     public void close() {
         clients.forEach(ZooKeeperMetadata::close);
+        sessions.forEach(Session::close);
         try {
             stop(all());
         } catch (Exception e) {
