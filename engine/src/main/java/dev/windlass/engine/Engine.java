@@ -29,6 +29,12 @@ public interface Engine {
     /** Switches to the wall clock for good. */
     void useWallClock();
 
+    /**
+     * Cancels the job, or lets it go on from the last published window. Cancelling drops the window that is running and
+     * starts no other, while input is still accepted. It lasts as long as the coordinator does, so a restart ends it.
+     */
+    void setCancelled(boolean cancelled);
+
     /** Returns the latest published window, which is no older than any that a client was shown before this call. */
     OptionalLong latestWindow();
 

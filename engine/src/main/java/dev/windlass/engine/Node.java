@@ -78,6 +78,12 @@ public final class Node implements Engine {
     }
 
     @Override
+    public void setCancelled(boolean cancelled) {
+        fibers.enter(() ->
+                context.router().callCoordinator(new CoordinatorCalls.SetCancelled(cancelled), Router.PATIENCE_MILLIS));
+    }
+
+    @Override
     public OptionalLong latestWindow() {
         long latest = fibers.enter(reads::latestWindow);
         return latest == CarriedState.NO_WINDOW ? OptionalLong.empty() : OptionalLong.of(latest);

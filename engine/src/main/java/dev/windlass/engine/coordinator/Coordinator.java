@@ -64,6 +64,8 @@ final class Coordinator {
     private long wroteAt;
     private long committedAt;
     private long lastMajorityRound;
+    private boolean cancelled;
+    private long cancelledEpoch;
     private String failure = "";
     private long retryMillis = FIRST_RETRY_MILLIS;
     private long retryAt = Long.MAX_VALUE;
@@ -128,6 +130,20 @@ final class Coordinator {
         }
     }
 
+    /** Cancelling has the running attempt replaced, like one that failed, and gives its successor no batch. */
+    void setCancelled(boolean wanted) {
+        long epoch = readControl().plan().epoch();
+        if (wanted && !cancelled) {
+            cancelledEpoch = epoch;
+            retryAt = fibers.now();
+        }
+        cancelled = wanted;
+        wake();
+        await(
+                () -> !cancelled || cell.value().plan().epoch() > cancelledEpoch,
+                "The running window is not dropped yet");
+    }
+
     long clusterTime() {
         return herald.clusterTime();
     }
@@ -158,7 +174,7 @@ final class Coordinator {
     }
 
     private Diagnosis diagnose() {
-        return new Diagnosis(cell.value(), roster, node.settings(), committer.batch(), failure);
+        return new Diagnosis(cell.value(), roster, node.settings(), committer.batch(), failure, cancelled);
     }
 
     private void decide() {
@@ -173,7 +189,7 @@ final class Coordinator {
         if (plan.isPresent()) {
             committer = new Committer(node.catalog(), roster);
             next = next.withPlan(plan.get());
-        } else if (hasPlanned) {
+        } else if (hasPlanned && !cancelled) {
             next = committer.advance(next, clusterTime());
         }
         if (running == null && committer.batch() != null) {

@@ -24,7 +24,8 @@ record Diagnosis(
         Roster roster,
         EngineSettings settings,
         @Nullable Batch batch,
-        String failure) {
+        String failure,
+        boolean cancelled) {
     private static final String FULL_DISK = "has a full disk";
 
     /** {@code allAnswered} says that every member has answered since the status was asked for. */
@@ -92,6 +93,9 @@ record Diagnosis(
 
     private String blocker(long clusterTime) {
         long next = control.published() + 1;
+        if (cancelled) {
+            return ("The job is cancelled, and goes on when it is resumed. " + failure).strip();
+        }
         if (!failure.isEmpty()) {
             return "The job has failed, and will be tried again. " + failure;
         }

@@ -34,6 +34,10 @@ final class FrontDesk {
         rpc.serve(CoordinatorCalls.ReadNextWithInput.class, request -> desk.nextWithInput(request.afterWindow()));
         rpc.serve(CoordinatorCalls.AdvanceWatermark.class, request -> desk.advanceWatermark(request.time()));
         rpc.serve(CoordinatorCalls.UseWallClock.class, _ -> desk.useWallClock());
+        rpc.serve(CoordinatorCalls.SetCancelled.class, request -> {
+            coordinator.get().setCancelled(request.cancelled());
+            return new Request.Done();
+        });
         rpc.serve(CoordinatorCalls.RecordCut.class, request -> desk.recordCut(request.cut()));
     }
 

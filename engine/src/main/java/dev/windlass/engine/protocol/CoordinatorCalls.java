@@ -27,6 +27,9 @@ public final class CoordinatorCalls {
 
     public record UseWallClock() implements Request<Request.Done> {}
 
+    /** Cancelling is answered once a new plan has ended the running attempt. */
+    public record SetCancelled(boolean cancelled) implements Request<Request.Done> {}
+
     /** Says that every partition has stored a cut. Answered once a later plan would resume from it. */
     public record RecordCut(Attachment.Cut cut) implements Request<Request.Done> {}
 }

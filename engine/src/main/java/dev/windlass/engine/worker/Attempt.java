@@ -124,6 +124,8 @@ final class Attempt {
         } catch (EngineException | UncheckedIOException e) {
             fail(e);
         } finally {
+            // The activity refers to the loop, and so to all of its memory.
+            activity = () -> "";
             exchange.close();
         }
     }

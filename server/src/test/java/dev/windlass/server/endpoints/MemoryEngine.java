@@ -76,6 +76,11 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
+    public void setCancelled(boolean cancelled) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public synchronized OptionalLong latestWindow() {
         return firstOpen == 0 ? OptionalLong.empty() : OptionalLong.of(firstOpen - 1);
     }

@@ -135,4 +135,11 @@ public final class Writer {
             return true;
         }));
     }
+
+    public void setCancelled(boolean cancelled) {
+        caller.insist(node -> caller.ask(node, "setCancelled", engine -> {
+            engine.setCancelled(cancelled);
+            return true;
+        }));
+    }
 }

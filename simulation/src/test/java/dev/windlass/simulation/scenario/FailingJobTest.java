@@ -10,6 +10,7 @@ class FailingJobTest {
 
     private final Scenario s = new Scenario(1);
     private boolean broken = true;
+    private long turns;
 
     @Test
     void aJobThatThrowsPublishesNothingUntilItIsMended() {
@@ -37,6 +38,34 @@ class FailingJobTest {
             }
         };
         s.run(() -> assertThatPublishingStops("Window 7", "superstep 49", "limit is 50"));
+    }
+
+    @Test
+    void aCancelledLoopStopsRunningAndLosesNoInput() {
+        s.probe.superstep = (place, step) -> {
+            turns++;
+            if (broken && place.window() == BAD_WINDOW) {
+                step.voteToContinue();
+            }
+        };
+        s.run(() -> {
+            s.submit(BAD_WINDOW, 10);
+            s.close(BAD_WINDOW);
+            s.await("run the loop for a while", () -> turns > 500);
+
+            s.clients.writer().setCancelled(true);
+            s.world.sleep(1_000);
+            long turnsWhenCancelled = turns;
+            s.submit(BAD_WINDOW + 1, 10);
+            s.world.sleep(30_000);
+            assertThat(turns).isEqualTo(turnsWhenCancelled);
+            assertThat(s.clients.status().blockedBy()).contains("cancelled");
+            assertThat(s.clients.status().published()).isEqualTo(BAD_WINDOW - 1);
+
+            broken = false;
+            s.clients.writer().setCancelled(false);
+            s.clients.verify(3);
+        });
     }
 
     private void assertThatPublishingStops(String... statusWords) {
