@@ -47,3 +47,5 @@ No run gave a wrong answer. What it found was delay.
 - It counted the cluster's first start as the lag of windows that fell due before any load. It now begins when the cluster is ready.
 - One paused node "exited by itself" with SIGHUP, in the second in which the shell that had started the run in the background
   ended. That fits the signal sent to a newly orphaned process group with a stopped member, and runs now get a session of their own.
+- It made 50 batches and 100 reads a second at any rate. Pinned to two cores of a busy machine the short run passed, but took
+  10 minutes. Below 5,000 links a second it now makes fewer requests, down to a fifth.

@@ -44,11 +44,11 @@ final class Readers {
         this.latest = new AtomicLong(firstWindow);
     }
 
-    void start(Tasks tasks) {
+    void start(Tasks tasks, long pauseMs) {
         for (int node = 0; node < nodes.count(); node++) {
             follow(tasks, node);
             pollStatus(tasks, node);
-            browse(tasks, node);
+            browse(tasks, node, pauseMs);
         }
         browseExports(tasks);
         run.reads().stream().filter(ReadKind::coversEveryWindow).forEach(kind -> audit(tasks, kind));
@@ -108,11 +108,11 @@ final class Readers {
                 json.hasNonNull("blocked_by") ? json.required("blocked_by").asString() : "");
     }
 
-    private void browse(Tasks tasks, int node) {
+    private void browse(Tasks tasks, int node, long pauseMs) {
         Reads reads = newReads();
         SplittableRandom random = seeds.split();
         List<ReadKind> kinds = served(QUICK);
-        tasks.repeat(50, () -> {
+        tasks.repeat(pauseMs, () -> {
             ReadKind kind = kinds.get(random.nextInt(kinds.size()));
             switch (random.nextInt(8)) {
                 case 0, 1 -> reads.read(node, kind, anyWindow(random));

@@ -43,8 +43,10 @@ public final class Recorder {
             long firstWindow = awaitEmptyWindow(tasks);
             history.accept(new Event.Began(Clock.nowUs(), firstWindow));
             var readers = new Readers(nodes, run, history, writers::population, firstWindow);
-            writers.start(tasks, linksPerSecond);
-            readers.start(tasks);
+            // Requests cost more than links do, so a low rate also makes fewer of them.
+            int batchesPerSecond = Math.clamp(linksPerSecond / 100, 10, 50);
+            writers.start(tasks, linksPerSecond, batchesPerSecond);
+            readers.start(tasks, 2500 / batchesPerSecond);
 
             ordeal.run();
 

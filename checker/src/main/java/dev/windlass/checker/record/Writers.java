@@ -24,7 +24,6 @@ import tools.jackson.databind.JsonNode;
 final class Writers {
     private static final int SENDERS = 256;
     private static final int RESENDERS = 4;
-    private static final int BATCHES_PER_SECOND = 50;
     private static final int LINKS_PER_ACCOUNT = 3;
     private static final int FIRST_POPULATION = 1024;
     private static final List<Encoding> ENCODINGS = List.of(Encoding.values());
@@ -49,8 +48,8 @@ final class Writers {
         this.history = history;
     }
 
-    void start(Tasks tasks, int linksPerSecond) {
-        tasks.start(() -> produce(linksPerSecond));
+    void start(Tasks tasks, int linksPerSecond, int batchesPerSecond) {
+        tasks.start(() -> produce(linksPerSecond, batchesPerSecond));
         for (int i = 0; i < SENDERS; i++) {
             tasks.repeat(0, this::sendNext);
         }
@@ -83,9 +82,9 @@ final class Writers {
         return (oldest == null ? nowMs : oldest.getValue().timeMs()) - Traffic.TIMELY_MS;
     }
 
-    private void produce(int linksPerSecond) throws InterruptedException {
+    private void produce(int linksPerSecond, int batchesPerSecond) throws InterruptedException {
         var random = new SplittableRandom(traffic.seed());
-        int largest = Math.max(1, 2 * linksPerSecond / BATCHES_PER_SECOND);
+        int largest = Math.max(1, 2 * linksPerSecond / batchesPerSecond);
         long startMs = Clock.nowMs();
         long links = 0;
         for (int number = 0; producing; number++) {
