@@ -138,7 +138,7 @@ class CommandsIT {
         String output = Launch.start(directory, "demo", "--windows", 2, "--port", Launch.freePorts(3))
                 .output();
 
-        assertThat(output).startsWith("Serving at http://127.0.0.1:");
+        assertThat(output).startsWith("The console is at http://127.0.0.1:");
         assertThat(output.lines().skip(1)).hasSize(2).allMatch(line -> line.matches("window \\d+: .* links, .* ms"));
     }
 }

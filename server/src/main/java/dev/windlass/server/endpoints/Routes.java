@@ -37,6 +37,8 @@ public final class Routes {
         Rings rings = new Rings(backend);
         Exports export = new Exports(backend);
         return List.of(
+                get("/", reads, Pages::console),
+                get("/console/{file}", reads, Pages::consoleFile),
                 post("/v1/links", writes, new Ingest(backend)::links),
                 post("/v1/watermark", controls, control::watermark),
                 post("/v1/clock", controls, control::clock),

@@ -38,11 +38,16 @@ public final class Reply {
 
     /** Writes JSON that is too long to hold as objects. */
     public void writeJson(Consumer<JsonGenerator> writer) {
-        response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.MEDIA_TYPE);
-        try (JsonGenerator json = Json.MAPPER.createGenerator(new Body())) {
+        try (JsonGenerator json = Json.MAPPER.createGenerator(body(Json.MEDIA_TYPE))) {
             writer.accept(json);
             json.writeRaw('\n');
         }
+    }
+
+    /** Returns a short body. */
+    public OutputStream body(String contentType) {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
+        return new Body();
     }
 
     /** Returns a body of any length. It is always sent in chunks, because only the last chunk proves it whole. */

@@ -66,7 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
             throw new CommandFailure("The cluster did not start");
         }
         URI url = cluster.urls().getFirst();
-        System.out.printf("Serving at %s. Try: curl '%s/v1/components?by=growth&limit=3'%n", url, url);
+        System.out.printf("The console is at %s/%n", url);
 
         long firstWindow = System.currentTimeMillis() / WINDOW.toMillis() + 1;
         try (WindlassClient client = new WindlassClient(cluster.urls(), ClientOptions.defaults())) {

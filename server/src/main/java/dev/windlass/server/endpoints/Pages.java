@@ -1,0 +1,48 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.text.Excerpts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Serves the files in the jar. They hold no data, and are there while the node is still starting. */
+final class Pages {
+    /** A page may use only this node, may not be framed, and has no way to turn a string into markup or code. */
+    private static final String POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+            + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+            + " require-trusted-types-for 'script'; trusted-types 'none'";
+
+    private static final Pattern FILE_NAME = Pattern.compile("[a-z-]+\\.([a-z]+)");
+    private static final Map<String, String> MEDIA_TYPES = Map.of(
+            "html", "text/html; charset=utf-8",
+            "css", "text/css; charset=utf-8",
+            "js", "text/javascript; charset=utf-8",
+            "svg", "image/svg+xml");
+
+    private Pages() {}
+
+    static void console(Call call, Reply reply) throws IOException {
+        send("/console/", "index.html", reply);
+    }
+
+    static void consoleFile(Call call, Reply reply) throws IOException {
+        send("/console/", call.argument(name -> name), reply);
+    }
+
+    private static void send(String directory, String name, Reply reply) throws IOException {
+        Matcher parts = FILE_NAME.matcher(name);
+        String mediaType = parts.matches() ? MEDIA_TYPES.get(parts.group(1)) : null;
+        try (InputStream file = mediaType == null ? null : Pages.class.getResourceAsStream(directory + name)) {
+            if (mediaType == null || file == null) {
+                throw new Problem(404, "There is no file " + Excerpts.quote(name));
+            }
+            reply.header("Content-Security-Policy", POLICY);
+            file.transferTo(reply.body(mediaType));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+// All that a view shows follows from its address, such as #ring?account=007&window=12. A fragment is never sent, so
+// the ids in it stay out of proxies' logs.
+
+export function currentAddress() {
+  const [, view, query] = location.hash.match(/^#?([^?]*)\??(.*)$/);
+  return { view: view || 'overview', params: Object.fromEntries(new URLSearchParams(query)) };
+}
+
+/** Returns the address of a view. It stays in the window that the current address names, unless `params` names one. */
+export function addressOf(view, params = {}) {
+  const { window = currentAddress().params.window, ...others } = params;
+  return `#${view}${queryOf({ ...others, window })}`;
+}
+
+/** Returns the current address with some parameters changed. A null removes one. */
+export function addressWith(changes) {
+  const { view, params } = currentAddress();
+  return addressOf(view, { ...params, ...changes });
+}
+
+/** Goes to an address, and shows it afresh if it is the current one. */
+export function go(address) {
+  if (location.hash === address) {
+    reload();
+  } else {
+    location.hash = address;
+  }
+}
+
+export function reload() {
+  dispatchEvent(new HashChangeEvent('hashchange'));
+}
+
+export function queryOf(params) {
+  const given = Object.entries(params).filter(([, value]) => value !== null && value !== undefined);
+  return given.length > 0 ? `?${new URLSearchParams(given)}` : '';
+}

@@ -1,0 +1,70 @@
+// Calls the node that served the page.
+
+import { queryOf } from './address.js';
+import { askForToken, authorization } from './token.js';
+
+const MAX_ATTEMPTS = 8;
+const RETRY_MS = 1000;
+
+/** A refusal, with the server's own words as its message. */
+export class Problem extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+/** Makes calls until its signal aborts them all, as when the user leaves a view. */
+export class Api {
+  #signal;
+
+  constructor(signal) {
+    this.#signal = signal;
+  }
+
+  async get(path, params = {}) {
+    return (await this.open(path + queryOf(params))).json();
+  }
+
+  async send(method, path, body) {
+    const headers = { 'Content-Type': 'application/json' };
+    return (await this.open(path, { method, headers, body: JSON.stringify(body) })).json();
+  }
+
+  /** Returns a successful response. It asks again while the cluster says "not now", as it does during a failover. */
+  async open(path, request = {}) {
+    for (let attempt = 1; ; attempt++) {
+      const response = await this.#fetch(path, request);
+      if (response.ok) {
+        return response;
+      }
+      const problem = await problemOf(response);
+      if (problem.status === 401) {
+        askForToken(problem.message);
+      }
+      if (![429, 503].includes(problem.status) || attempt === MAX_ATTEMPTS) {
+        throw problem;
+      }
+      await pause(RETRY_MS);
+    }
+  }
+
+  async #fetch(path, request) {
+    const headers = { ...request.headers, ...authorization() };
+    try {
+      return await fetch(path, { ...request, headers, signal: this.#signal });
+    } catch {
+      this.#signal?.throwIfAborted();
+      throw new Problem(0, 'This node does not answer. Every other node serves the same console.');
+    }
+  }
+}
+
+export function pause(millis) {
+  return new Promise((resolve) => setTimeout(resolve, millis));
+}
+
+async function problemOf(response) {
+  const isOurs = response.headers.get('Content-Type') === 'application/problem+json';
+  return new Problem(response.status, isOurs ? (await response.json()).detail : `HTTP status ${response.status}`);
+}

@@ -1,0 +1,92 @@
+// Draws accounts and the links between them.
+
+import { html, setAttributes, svg } from './dom.js';
+import { time } from './format.js';
+import { Camera } from './graph-camera.js';
+import { layOut } from './graph-layout.js';
+import { kindClass, kindTag } from './links.js';
+import { Tree } from './tree.js';
+import { button } from './widgets.js';
+
+const MAX_NAME_LETTERS = 22;
+const LETTER = { width: 6.8, height: 13 };
+const MAX_LEGEND_KINDS = 8;
+const ZOOM_STEP = 1.6;
+
+/**
+ * Draws the tree that `links` form around the account `focus`, and marks a second account if `goal` names one. An
+ * account leads to `addressFor(account)`. Links from the time `newFrom` on stand out.
+ */
+export function drawGraph({ links, focus, goal, addressFor, newFrom = Infinity }) {
+  const { nodes } = new Tree(focus, links);
+  const isMarked = (node) => node.account === focus || node.account === goal;
+  const shapes = nodes.map((node) => shapeOf(node, isMarked(node), node.link?.time >= newFrom, addressFor));
+  const canvas = svg('svg', { role: 'group', 'aria-label': 'Accounts and their links' },
+    shapes.map((shape) => shape.line), shapes.map((shape) => shape.anchor));
+  for (const shape of shapes) {
+    shape.anchor.addEventListener('pointerenter', () => trace(shape.node, shapes, true));
+    shape.anchor.addEventListener('pointerleave', () => trace(shape.node, shapes, false));
+  }
+  const byImportance = shapes.toSorted((a, b) => isMarked(b.node) - isMarked(a.node) || b.node.degree - a.node.degree);
+  const camera = new Camera(canvas, layOut(nodes), (points) => {
+    shapes.forEach((shape) => place(shape, points));
+    placeNames(byImportance, points);
+  });
+  const kinds = [...new Set(links.map((link) => link.kind))].filter(Boolean).sort().slice(0, MAX_LEGEND_KINDS);
+  return html('div', { class: 'graph' }, canvas,
+    html('div', { class: 'legend' }, kinds.map(kindTag),
+      links.some((link) => link.time >= newFrom) && html('span', { class: 'kind new' }, 'new in this window')),
+    html('div', { class: 'joined zoom' },
+      button('+', () => camera.zoomBy(ZOOM_STEP)),
+      button('−', () => camera.zoomBy(1 / ZOOM_STEP)),
+      button('Fit', () => camera.fit())));
+}
+
+function shapeOf(node, isMarked, isNew, addressFor) {
+  const { account, link } = node;
+  const radius = isMarked ? 9 : Math.min(12, 3 + 1.6 * Math.sqrt(node.degree));
+  const letters = [...account];
+  const shortName = letters.length > MAX_NAME_LETTERS ? `${letters.slice(0, MAX_NAME_LETTERS - 1).join('')}…` : account;
+  const name = svg('text', {}, shortName);
+  const anchor = svg('a', { href: addressFor(account), class: isMarked && 'marked' },
+    svg('title', {}, account), svg('circle', { r: radius }), name);
+  const line = link && svg('line', { class: `${kindClass(link.kind)} ${isNew ? 'new' : ''}` },
+    svg('title', {}, `${link.src} → ${link.dst}\n${link.kind} ${time(link.time)} UTC`));
+  return { node, radius, anchor, line, name, nameWidth: LETTER.width * shortName.length };
+}
+
+function place({ node, anchor, line }, points) {
+  const { x, y } = points[node.index];
+  setAttributes(anchor, { transform: `translate(${x} ${y})` });
+  if (line) {
+    const parent = points[node.parent.index];
+    setAttributes(line, { x1: x, y1: y, x2: parent.x, y2: parent.y });
+  }
+}
+
+/** Puts each name on the first side of its account that is free, or hides it until there is room or it is pointed at. */
+function placeNames(shapes, points) {
+  const boxAt = ({ x, y }, width, height) => ({ x, y, width, height });
+  const overlap = (a, b) => 2 * Math.abs(a.x - b.x) < a.width + b.width && 2 * Math.abs(a.y - b.y) < a.height + b.height;
+  const taken = shapes.map(({ node, radius }) => boxAt(points[node.index], 2 * radius, 2 * radius));
+  shapes.forEach(({ node, radius, name, nameWidth }, rank) => {
+    const { x, y } = points[node.index];
+    const [across, down] = [radius + nameWidth / 2 + 4, radius + LETTER.height / 2 + 3];
+    const sides = [[0, down], [0, -down], [across, 0], [-across, 0]]
+      .map(([dx, dy]) => boxAt({ x: x + dx, y: y + dy }, nameWidth, LETTER.height));
+    const box = sides.find((side) => !taken.some((other) => overlap(side, other))) ?? (rank === 0 ? sides[0] : null);
+    name.classList.toggle('crowded', box === null);
+    setAttributes(name, { x: (box ?? sides[0]).x - x, y: (box ?? sides[0]).y - y });
+    if (box) {
+      taken.push(box);
+    }
+  });
+}
+
+/** Lights the way from a node back to the focus. */
+function trace(from, shapes, isOn) {
+  for (let node = from; node; node = node.parent) {
+    shapes[node.index].anchor.classList.toggle('traced', isOn);
+    shapes[node.index].line?.classList.toggle('traced', isOn);
+  }
+}

@@ -1,0 +1,24 @@
+// The cluster's health in a word, and the badge that shows it on every view.
+
+import { Api, pause } from './api.js';
+import { badge } from './widgets.js';
+
+const POLL_MS = 5000;
+
+export function healthBadge(status) {
+  if (!status.ready) {
+    return badge('bad', 'Not taking links');
+  }
+  return status.fully_replicated ? badge('good', 'Healthy') : badge('warning', 'Degraded');
+}
+
+export async function watchHealth(element) {
+  const api = new Api();
+  while (true) {
+    if (!document.hidden) {
+      const failed = (problem) => badge('bad', problem.status === 401 ? 'Signed out' : 'No answer');
+      element.replaceChildren(await api.get('v1/status').then(healthBadge, failed));
+    }
+    await pause(POLL_MS);
+  }
+}

@@ -1,0 +1,30 @@
+// Asks for a bearer token when the cluster wants one, and keeps it until the tab is closed.
+
+const KEY = 'windlass-token';
+const dialog = document.querySelector('#sign-in');
+const form = dialog.querySelector('form');
+const signOut = document.querySelector('#forget-token');
+
+export function authorization() {
+  const token = sessionStorage.getItem(KEY);
+  return token === null ? {} : { Authorization: `Bearer ${token}` };
+}
+
+export function askForToken(reason) {
+  if (!dialog.open) {
+    dialog.querySelector('p').textContent = reason;
+    dialog.showModal();
+  }
+}
+
+signOut.hidden = sessionStorage.getItem(KEY) === null;
+
+form.addEventListener('submit', () => {
+  sessionStorage.setItem(KEY, form.elements.token.value.trim());
+  location.reload();
+});
+
+signOut.addEventListener('click', () => {
+  sessionStorage.removeItem(KEY);
+  location.reload();
+});

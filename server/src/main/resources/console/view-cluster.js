@@ -1,0 +1,60 @@
+// How the cluster is doing: lag, what the next window waits for, and each node.
+
+import { html } from './dom.js';
+import { bytes, count, duration } from './format.js';
+import { healthBadge } from './health.js';
+import { badge, card, figures, heading, note, table } from './widgets.js';
+import { recentWindows, windowChart } from './window-chart.js';
+
+export const title = 'Cluster';
+export const live = true;
+
+const SHOWN_NODES = 100;
+const TONES = { up: 'good', recovering: 'warning', excluded: 'warning', down: 'bad', unknown: '' };
+
+export async function render({ api }) {
+  const status = await api.get('v1/status');
+  const isReadable = status.ready && status.published !== null;
+  // The nodes matter most when windows cannot be read, so the view goes on without the lag.
+  const recent = isReadable ? await readRecent(api, status.published).catch(() => []) : [];
+  const up = status.nodes.filter((node) => node.state === 'up').length;
+  const settings = `Windows of ${duration(status.window_ms)} on the ${status.clock} clock, by ${status.job}`;
+  return [
+    heading([title, ' ', healthBadge(status)], html('span', { class: 'hint' }, settings)),
+    figures(
+      ['Nodes up', `${count(up)} of ${count(status.nodes.length)}`],
+      ['Copies', status.fully_replicated ? 'Complete' : 'Not complete'],
+      ['Latest window', status.published ?? '–'],
+      ['Its publish lag', recent.length > 0 ? duration(lagOf(recent.at(-1))) : '–'],
+      ['Backlog', bytes(status.backlog_bytes)]),
+    card({ name: 'next-window', title: 'Next window' }, note(status.blocked_by)),
+    recent.length > 0 && card(
+      { name: 'lag', title: 'Publish lag', hint: 'From when a window was due to close until it was published' },
+      windowChart(recent, lagOf, duration)),
+    nodesCard(status),
+  ];
+}
+
+async function readRecent(api, latest) {
+  return recentWindows(api, await api.get(`v1/windows/${latest}`));
+}
+
+function lagOf(summary) {
+  return summary.published_at - summary.due_at;
+}
+
+function nodesCard(status) {
+  const roles = (node) =>
+    [node.id === status.coordinator && 'coordinator', node.id === status.node && 'serves this page'].filter(Boolean);
+  const layout = [
+    { title: 'Node', cell: (node) => node.id },
+    { title: 'State', cell: (node) => badge(TONES[node.state], node.state) },
+    { title: 'Address', cell: (node) => node.url },
+    { title: 'Role', cell: (node) => roles(node).join(', ') },
+    { title: 'Partitions', numeric: true, cell: (node) => count(node.partitions) },
+    { title: 'Doing', cell: (node) => node.detail },
+  ];
+  const troubledFirst = status.nodes.toSorted((a, b) => (a.state === 'up') - (b.state === 'up'));
+  const hint = status.nodes.length > SHOWN_NODES && `The first ${SHOWN_NODES}, starting with those that are not up`;
+  return card({ name: 'nodes', title: 'Nodes', hint }, table(layout, troubledFirst.slice(0, SHOWN_NODES)));
+}

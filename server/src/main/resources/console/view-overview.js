@@ -1,0 +1,49 @@
+// What changed in a window: the rings that grew most, and the largest.
+
+import { exportButton } from './csv.js';
+import { count, duration, plural } from './format.js';
+import { accountLink, badge, card, choice, columns, figures, heading, table } from './widgets.js';
+import { recentWindows, windowChart } from './window-chart.js';
+
+export const title = 'Overview';
+export const readsWindow = true;
+export const live = true;
+
+const SHOWN_RINGS = 50;
+const EXPORTED_RINGS = 1000;
+const SIZES = [[null, 'Any size'], ['10', '≤ 10'], ['100', '≤ 100'], ['1000', '≤ 1,000'], ['100000', '≤ 100,000']];
+
+const RING_COLUMNS = [
+  { title: 'Ring', cell: (ring) => accountLink(ring.label) },
+  { title: 'Accounts', numeric: true, cell: (ring) => count(ring.size) },
+  { title: 'Growth', numeric: true, cell: (ring) => ring.growth > 0 && badge('growth', `+${count(ring.growth)}`) },
+];
+
+export async function render({ api, params, summary }) {
+  const { window } = summary;
+  const top = async (by, limit) =>
+    (await api.get('v1/components', { by, limit, window, max_size: params.max_size })).components;
+
+  async function ranking(by, name, whenEmpty) {
+    const actions = exportButton(`rings-by-${by}-window-${window}`, ['label', 'size', 'growth'], async () =>
+      (await top(by, EXPORTED_RINGS)).map((ring) => [ring.label, ring.size, ring.growth]));
+    return card({ name: `by-${by}`, title: name, actions }, table(RING_COLUMNS, await top(by, SHOWN_RINGS), whenEmpty));
+  }
+
+  const [growing, largest, recent] = await Promise.all([
+    ranking('growth', 'Fastest-growing rings', 'No ring grew in this window.'),
+    ranking('size', 'Largest rings', 'There are no rings.'),
+    recentWindows(api, summary),
+  ]);
+  return [
+    heading(title, choice('max_size', params.max_size, SIZES)),
+    figures(
+      ['Links in this window', count(summary.links)],
+      ['Accounts', count(summary.accounts)],
+      ['Rings', count(summary.components)],
+      ['Publish lag', duration(summary.published_at - summary.due_at)]),
+    card({ name: 'activity', title: 'Links in each window', hint: 'Choose a bar to go back to its window' },
+      windowChart(recent, (each) => each.links, (links) => plural(links, 'link'))),
+    columns('even', growing, largest),
+  ];
+}

@@ -1,0 +1,64 @@
+// Why two accounts are linked: the real links that lead from one to the other.
+
+import { addressOf, go } from './address.js';
+import { exportButton } from './csv.js';
+import { count, plural, time } from './format.js';
+import { drawGraph } from './graph-drawing.js';
+import { LINK_HEADER, linkColumns, linkRow } from './links.js';
+import { accountLink, card, figures, form, heading, id, idInput, message, table } from './widgets.js';
+
+export const title = 'Path';
+export const readsWindow = true;
+
+const MAX_SHORT_LINKS = 23;
+const MAX_DRAWN_LINKS = 143;
+const MAX_LISTED_LINKS = 1000;
+
+export async function render({ api, params: { from, to }, summary: { window } }) {
+  const ask = form('Find the path', (ends) => go(addressOf('path', ends)),
+    idInput('from', 'From account', from), idInput('to', 'To account', to));
+  return [
+    heading('Why are they linked?', ask),
+    from && to
+      ? await answer(api, from, to, window)
+      : message('Name two accounts', 'You will see the links that lead from one to the other.'),
+  ];
+}
+
+async function answer(api, from, to, window) {
+  const [{ connected, links }, { results: ends }] = await Promise.all([
+    api.get('v1/path', { from, to, window }),
+    api.send('POST', `v1/lookup?window=${window}`, { accounts: [from, to] }),
+  ]);
+  if (!connected) {
+    return message(`Not linked in window ${window}`, ends.map(whereabouts));
+  }
+  if (links === null) {
+    return message('Linked, by a path of over 10,000 links', ends.map(whereabouts));
+  }
+  if (links.length === 0) {
+    return message('That is one account', whereabouts(ends[0]));
+  }
+  const step = { title: 'Step', cell: (_, index) => index + 1 };
+  const hint = links.length > MAX_LISTED_LINKS && `The first ${count(MAX_LISTED_LINKS)}. The export has all.`;
+  const actions = exportButton(`path-window-${window}`, LINK_HEADER, () => links.map(linkRow));
+  return [
+    figures(
+      ['Path', plural(links.length, 'link')],
+      ['Its newest link (UTC)', time(Math.max(...links.map((link) => link.time)))],
+      ['Ring', accountLink(ends[0].label)],
+      ['Accounts in the ring', count(ends[0].size)]),
+    links.length <= MAX_DRAWN_LINKS && card(
+      { name: links.length > MAX_SHORT_LINKS ? 'drawing' : 'short-drawing', title: 'Path',
+        hint: 'Through the links that first joined them. A shorter one may exist.' },
+      drawGraph({ links, focus: from, goal: to, addressFor: (account) => addressOf('ring', { account }) })),
+    card({ name: 'steps', title: 'Links, in order', hint, actions },
+      table([step, ...linkColumns((link) => link)], links.slice(0, MAX_LISTED_LINKS))),
+  ];
+}
+
+function whereabouts({ account, label, size }) {
+  return label === null
+    ? ['No link names ', id(account), ' yet. ']
+    : [accountLink(account), ' is in ring ', id(label), ` of ${plural(size, 'account')}. `];
+}

@@ -1,0 +1,82 @@
+// The bar that says which window a view reads, and steps through time.
+
+import { addressWith, currentAddress, go } from './address.js';
+import { Api } from './api.js';
+import { parseTime, plural, time } from './format.js';
+import { badge, toast } from './widgets.js';
+
+const bar = document.querySelector('#window-bar');
+const part = (name) => bar.querySelector(`#${name}`);
+let shown = null;
+let latest = -1;
+let following = false;
+
+export function hideWindowBar() {
+  bar.hidden = true;
+}
+
+/** Shows a window. One that cannot be read has no `start` or `end`, and the bar still leads away from it. */
+export function showWindow({ window, start, end }, isLive) {
+  shown = window;
+  following = isLive;
+  bar.hidden = false;
+  part('window-number').value = window;
+  part('window-time').value = start === undefined ? '' : time(start);
+  part('window-end').textContent = end === undefined ? '' : `to ${time(end)} UTC`;
+  noteLatestWindow(start === undefined ? latest : window);
+}
+
+export function noteLatestWindow(window) {
+  latest = Math.max(latest, window);
+  part('earlier').disabled = !(shown > 0);
+  part('later').disabled = !(shown < latest);
+  part('latest').hidden = following || (shown === latest && currentAddress().params.window === undefined);
+  part('window-age').replaceChildren(age());
+}
+
+function age() {
+  if (following) {
+    return badge('good', 'Live');
+  }
+  if (shown < latest) {
+    return badge('warning', `${plural(latest - shown, 'window')} ago`);
+  }
+  return shown === latest ? badge('', 'Latest') : '';
+}
+
+function goTo(window) {
+  go(addressWith({ window }));
+}
+
+async function goToTime(text) {
+  const millis = parseTime(text);
+  const status = await new Api().get('v1/status');
+  goTo(Math.floor(millis / status.window_ms));
+}
+
+function onChange(input, action) {
+  input.addEventListener('change', () => {
+    if (input.reportValidity()) {
+      input.blur();
+      action(input.value);
+    }
+  });
+}
+
+async function copyLink() {
+  const url = new URL(addressWith({ window: shown }), location.href).href;
+  try {
+    await navigator.clipboard.writeText(url);
+    toast(`Copied a link to this view in window ${shown}.`);
+  } catch {
+    goTo(shown);
+    toast('The browser gives no access to the clipboard. Copy the link from its address bar.');
+  }
+}
+
+part('earlier').addEventListener('click', () => goTo(--shown));
+part('later').addEventListener('click', () => goTo(++shown));
+part('latest').addEventListener('click', () => goTo(null));
+part('copy-link').addEventListener('click', copyLink);
+onChange(part('window-number'), goTo);
+onChange(part('window-time'), (text) => goToTime(text).catch((error) => toast(error.message)));

@@ -1,0 +1,136 @@
+package dev.windlass.server.console;
+
+import dev.windlass.server.support.Launch;
+import dev.windlass.server.support.Programs;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.logging.Level;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** A headless Chromium, with the steps that a user takes in the console. */
+record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
+    private static final Path SCREENSHOTS = Launch.LAUNCHER.resolveSibling("server/target/screenshots");
+
+    static Browser start(Path directory) throws IOException {
+        Path downloads = Files.createDirectory(directory.resolve("downloads"));
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(Programs.require("chromium").toFile())
+                .addArguments(
+                        "--headless", "--window-size=1400,1150", "--user-data-dir=" + directory.resolve("profile"))
+                .addArguments("--disable-gpu", "--disable-dev-shm-usage", "--disable-quic", "--no-first-run")
+                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync")
+                .setExperimentalOption("prefs", Map.of("download.default_directory", downloads.toString()));
+        if (System.getProperty("user.name").equals("root")) {
+            // Chromium does not start as root with its sandbox.
+            options.addArguments("--no-sandbox");
+        }
+        ChromeDriverService service = new ChromeDriverService.Builder()
+                .usingDriverExecutable(Programs.require("chromedriver").toFile())
+                .build();
+        return new Browser(new ChromeDriver(service, options), downloads);
+    }
+
+    /** Loads a page afresh, as someone does who is sent a link. */
+    void open(String url) {
+        driver.get("about:blank");
+        driver.get(url);
+    }
+
+    String url() {
+        return driver.getCurrentUrl();
+    }
+
+    /** Returns the exact text of each element that a CSS selector finds now. */
+    List<String> texts(String selector) {
+        String script = "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)";
+        return ((List<?>) driver.executeScript(script, selector))
+                .stream().map(String.class::cast).toList();
+    }
+
+    /** Waits until a selector finds something, and returns the texts. */
+    List<String> await(String selector) {
+        RunningCluster.await(selector, () -> !texts(selector).isEmpty());
+        return texts(selector);
+    }
+
+    void await(String selector, String text) {
+        try {
+            RunningCluster.await(text, () -> texts(selector).stream().anyMatch(found -> found.contains(text)));
+        } catch (AssertionError e) {
+            throw new AssertionError("No '" + text + "' in " + selector + " of " + texts("main, #toast"), e);
+        }
+    }
+
+    void click(String selector) {
+        untilDone(selector, () -> driver.findElement(By.cssSelector(selector)).click());
+    }
+
+    /** Clicks the link or button that has exactly this text, inside the element with this id. */
+    void click(String id, String text) {
+        By target = By.xpath("//*[@id='%s']//*[self::a or self::button][.='%s']".formatted(id, text));
+        untilDone(text, () -> driver.findElement(target).click());
+    }
+
+    /** Replaces what an input holds, and presses Enter. */
+    void enter(String selector, String text) {
+        untilDone(
+                selector,
+                () -> driver.findElement(By.cssSelector(selector))
+                        .sendKeys(Keys.chord(Keys.CONTROL, "a"), text, Keys.ENTER));
+    }
+
+    /** Presses a card's export button, and returns the file's lines. */
+    List<String> export(String card, String fileName) throws IOException {
+        click(card, "Export CSV");
+        Path file = downloads.resolve(fileName);
+        RunningCluster.await(fileName, () -> file.toFile().length() > 0);
+        List<String> lines = Files.readAllLines(file);
+        Files.delete(file);
+        return lines;
+    }
+
+    void screenshot(String name) throws IOException {
+        Files.createDirectories(SCREENSHOTS);
+        Files.write(SCREENSHOTS.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+    }
+
+    /** Returns the errors since the last call: exceptions, breaches of the page's policy, and files that are missing. */
+    List<String> errors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .filter(entry -> entry.getLevel().equals(Level.SEVERE))
+                .map(LogEntry::getMessage)
+                // The browser also logs each refusal of a call, which the console has shown or expected.
+                .filter(message -> !message.matches(".*/v1/.* Failed to load resource.*"))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    /** A view may not be there yet, and a live one may be replaced at any moment. */
+    private static void untilDone(String what, Runnable step) {
+        RunningCluster.await(what, () -> {
+            try {
+                step.run();
+                return true;
+            } catch (NoSuchElementException | StaleElementReferenceException _) {
+                return false;
+            }
+        });
+    }
+}

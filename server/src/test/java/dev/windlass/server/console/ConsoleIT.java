@@ -1,0 +1,200 @@
+package dev.windlass.server.console;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.Launch;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the console in a real browser, on a real node that has read the sample file of docs/investigation.md. */
+class ConsoleIT {
+    private static final Path SAMPLE = Launch.LAUNCHER.resolveSibling("docs/investigation.csv");
+    private static final long LAST_SAMPLE_WINDOW = 20_518;
+    private static final String ACCOUNTS_DRAWN = ".graph a > title";
+    private static final String FIGURES = ".figures dd";
+
+    private static Browser browser;
+    private static RunningCluster cluster;
+    private static String home;
+    private static long latestWindow = LAST_SAMPLE_WINDOW;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        browser = Browser.start(directory);
+        cluster = RunningCluster.create(directory, 1, "--clock", "manual", "--window", "1d");
+        home = "http://127.0.0.1:" + cluster.port() + "/";
+
+        browser.open(home);
+        browser.await(".message", "No window is published yet");
+        try (Launch ingest = Launch.start(directory, "ingest", SAMPLE, "--url", home)) {
+            ingest.output();
+        }
+        browser.await("#by-size td", "card:0071");
+    }
+
+    @AfterEach
+    void thePageHadNoErrors() {
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @AfterAll
+    static void stop() {
+        try (var _ = browser;
+                var _ = cluster) {
+            // Both are closed, whichever of them started.
+        }
+    }
+
+    @Test
+    void anAccountLeadsToItsRingAndToWhyAnotherIsInIt() throws IOException {
+        browser.open(home + "#overview?window=" + LAST_SAMPLE_WINDOW);
+        browser.enter("#search input", "cust:4410");
+
+        List<String> drawn = browser.await(ACCOUNTS_DRAWN);
+        assertThat(drawn).hasSize(40).containsExactlyInAnyOrderElementsOf(browser.texts("#members td .id"));
+        List<String> links = browser.texts(".graph line > title").stream()
+                .map(title -> title.replaceAll("(.*) → (.*)\n(\\S+) (.*) UTC", "$4,$1,$2,$3"))
+                .toList();
+        assertThat(links).hasSize(39).doesNotHaveDuplicates().isSubsetOf(Files.readAllLines(SAMPLE));
+        assertThat(browser.texts("#history tr")).anyMatch(row -> row.matches("20517ring .*2026-03-05 02:14:09"));
+        browser.screenshot("ring");
+
+        browser.click(".graph a[href*='to=cust%3A7733'] circle");
+        browser.await("#steps");
+        assertThat(browser.texts(ACCOUNTS_DRAWN))
+                .containsExactly("cust:4410", "device:9f3a", "cust:6351", "card:0071", "cust:2087", "cust:7733");
+        assertThat(browser.export("steps", "path-window-20518.csv"))
+                .hasSize(6)
+                .contains("\"'cust:2087\",\"'card:0071\",2026-03-05T02:14:09.000Z,\"'card\"");
+        browser.screenshot("path");
+    }
+
+    @Test
+    void aViewStepsThroughWindowsAndItsAddressBringsItBack() {
+        browser.open(home + "#path?from=cust:4410&to=cust:7733&window=20517");
+        browser.await(FIGURES, "5 links");
+        browser.click("#earlier");
+        browser.await(".message", "Not linked in window 20516");
+
+        browser.open(browser.url());
+        browser.await(".message", "Not linked in window 20516");
+        browser.enter("#window-time", "2026-03-05 23:59");
+        browser.await(FIGURES, "5 links");
+        assertThat(browser.url()).endsWith("window=20517");
+
+        browser.enter("#window-time", "2026-02-30");
+        browser.await("#toast", "Write a time in UTC");
+        browser.enter("#window-number", "3");
+        browser.await(".message", "no longer kept");
+        browser.click("#latest");
+        browser.await(FIGURES, "5 links");
+        assertThat(browser.url()).doesNotContain("window");
+    }
+
+    @Test
+    void growingRingsAppearAsWindowsArePublished() throws IOException {
+        browser.open(home);
+        browser.await("#window-age", "Live");
+        publish(List.of("live:1,live:2", "live:2,live:3"));
+        browser.await("#by-growth tr", "live:13+3");
+        publish(List.of("live:3,live:4"));
+        browser.await("#by-growth tr", "live:14+1");
+        browser.screenshot("overview");
+    }
+
+    @Test
+    void idsStayTextInThePageAndInExports() throws IOException {
+        List<String> ids = List.of(
+                "007",
+                "1e5",
+                "9223372036854775807",
+                "=1+1",
+                "@A1",
+                "-2",
+                "<b>x</b>",
+                "a,\"b",
+                " a/b?c#d&e=% ",
+                "..",
+                "Zoë");
+        long window = publish(ids.stream()
+                .map(id -> "odd,\"" + id.replace("\"", "\"\"") + "\"")
+                .toList());
+        browser.open(home);
+        for (String id : ids) {
+            browser.enter("#search input", id);
+            browser.await("h1", "Ring of " + id);
+        }
+        assertThat(browser.await(ACCOUNTS_DRAWN)).containsAll(ids);
+        assertThat(browser.texts("#members td .id")).containsAll(ids);
+        assertThat(browser.export("members", "members-window-" + window + ".csv"))
+                .startsWith("\uFEFFaccount,label")
+                .containsAll(ids.stream()
+                        .map(id -> "\"'" + id.replace("\"", "\"\"") + "\",\"'-2\"")
+                        .toList());
+
+        browser.enter("#search input", "7");
+        browser.await(".message", "Account not found");
+    }
+
+    @Test
+    void aGiantRingIsDrawnInPartListedInPagesAndExportedWhole() throws IOException {
+        int size = 120_000;
+        long window = publish(IntStream.range(1, size)
+                .mapToObj(account -> "g" + account + ",g" + account / 3)
+                .toList());
+        browser.open(home + "#ring?account=g777");
+        assertThat(browser.await(ACCOUNTS_DRAWN)).contains("g777").hasSizeBetween(20, 250);
+        browser.screenshot("giant");
+
+        List<String> firstPage = browser.texts("#members td .id");
+        browser.click("members", "Next");
+        browser.await(".pager", "251–500 of 120,000");
+        assertThat(browser.texts("#members td .id")).hasSize(250).doesNotContainAnyElementsOf(firstPage);
+        assertThat(browser.export("members", "members-window-" + window + ".csv").stream()
+                        .distinct()
+                        .count())
+                .isEqualTo(1 + size);
+    }
+
+    @Test
+    void theClusterShowsItsHealthAndLag() throws IOException {
+        browser.open(home);
+        browser.await("#health", "Healthy");
+        browser.click("#health");
+        browser.await(FIGURES, "1 of 1");
+        assertThat(browser.texts("#nodes td")).contains("up", "coordinator, serves this page");
+        assertThat(browser.texts("#lag .bars a")).isNotEmpty();
+        browser.screenshot("cluster");
+    }
+
+    @Test
+    void onlyTheConsolesOwnFilesAreServedAndOnlyThisNodeMayBeUsed() {
+        Caller node = cluster.node(0);
+        assertThat(node.get("/").header("Content-Security-Policy"))
+                .startsWith("default-src 'none'")
+                .doesNotContain("unsafe", "http", "*");
+        node.get("/console/missing.js").problem(404, "missing.js");
+        node.get("/console/..%2Fsimplelogger.properties").problem(404, "There is no file");
+    }
+
+    /** Publishes pairs of ids as the next window, and returns its number. */
+    private static long publish(List<String> pairs) {
+        long window = ++latestWindow;
+        String rest = "," + Duration.ofDays(window).toMillis() + "\n";
+        cluster.send(0, "window-" + window, pairs.stream().collect(joining(rest, "", rest)));
+        cluster.publish(window);
+        return window;
+    }
+}
