@@ -11,7 +11,7 @@ import java.util.function.UnaryOperator;
  */
 public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> declarations) {
     /** One loop, and the maps and filters that lead up to it. */
-    public record Stage(UnaryOperator<Rows> transform, Loop.Factory loop) {}
+    public record Stage(UnaryOperator<Rows> transform, Loop.Factory loop, boolean incremental) {}
 
     public static JobPlan of(Job job, Map<String, String> parameters) {
         Dataflow flow = new Dataflow(parameters);
@@ -22,6 +22,11 @@ public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> dec
     /** Returns the number of fields in a row of the source. */
     public int inputWidth() {
         return input.width();
+    }
+
+    /** Tells whether a window may be run in {@linkplain Stream.Windowed#iterateIncrementally several passes}. */
+    public boolean isIncremental() {
+        return stages.size() == 1 && stages.getFirst().incremental();
     }
 
     /** Returns the declarations of one kind, in the order in which the job made them. */

@@ -5,7 +5,13 @@ package dev.windlass.api;
  * and window. The engine saves loop state when it cuts a long loop, and frees it after the finish.
  */
 public interface LoopContext {
+    /** A window has no more passes than this. */
+    int MAX_PASSES = 1_024;
+
     long window();
+
+    /** Counts the passes of an {@linkplain Stream.Windowed#iterateIncrementally incremental} loop in its window, from 0. */
+    int pass();
 
     int partition();
 

@@ -14,7 +14,8 @@ public interface LoopPhase {
 
     /**
      * Returns this partition's one object of a type, which lasts from window to window but may be lost at any time. It
-     * is always lost when a window is rolled back, so it may hold anything that follows from carried state.
+     * is always lost when a window is rolled back, so it may hold anything that follows from carried state. It is
+     * never lost between one pass over a window and the next.
      */
     <T> T cache(Class<T> type, Supplier<T> create);
 

@@ -20,6 +20,6 @@ public interface Table extends TableView {
     /** Sets any field but field 0, which is the key. */
     void set(int slot, int field, long value);
 
-    /** Returns how many rows there were when this window began. Slots from there on are new. */
+    /** Returns how many rows there were when this window began, or this pass over it. Slots from there on are new. */
     int carriedSize();
 }

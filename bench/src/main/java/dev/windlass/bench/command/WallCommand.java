@@ -25,6 +25,9 @@ public final class WallCommand extends ClusterCommand {
     @Option(names = "--grace", paramLabel = "DURATION", defaultValue = "5s", description = "The cluster's grace.")
     Duration grace = Duration.ZERO;
 
+    @Option(names = "--straggle", paramLabel = "DURATION", description = "Sends every fiftieth batch this much later.")
+    Duration straggle = Duration.ZERO;
+
     @Option(names = "--analysts", paramLabel = "N", description = "Analysts, who each look up an account a second.")
     int analysts;
 
@@ -56,7 +59,7 @@ public final class WallCommand extends ClusterCommand {
     @Override
     void execute(LongFunction<Run> runs) throws InterruptedException {
         new WallBenchmark(runs.apply(startMs == null ? prepare(runs.apply(0)) : agreedStart(startMs)), grace)
-                .run(share, analysts);
+                .run(share, analysts, straggle);
     }
 
     private long prepare(Run run) throws InterruptedException {

@@ -3,6 +3,7 @@ package dev.windlass.bench.load;
 import dev.windlass.bench.http.Attempts;
 import dev.windlass.bench.http.Batch;
 import dev.windlass.bench.http.ClusterClient;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -11,6 +12,8 @@ import java.util.function.IntFunction;
 public final class Sender {
     /** Bounds the client's memory in an outage. A batch that waits for room is still timed from when it was due. */
     private static final int OPEN_LOOP_IN_FLIGHT = 256;
+
+    private static final int STRAGGLER_EVERY = 50;
 
     private final ClusterClient cluster;
     private final Latencies acknowledgements = new Latencies();
@@ -33,14 +36,20 @@ public final class Sender {
         }
     }
 
-    /** Sends a share of the measured windows, each batch when it is due, whether or not earlier ones were answered. */
-    public void sendOnTime(Batches batches, Share share) throws InterruptedException {
+    /**
+     * Sends a share of the measured windows, each batch when it is due, whether or not earlier ones were answered.
+     *
+     * @param straggle how much later every fiftieth batch is due
+     */
+    public void sendOnTime(Batches batches, Share share, Duration straggle) throws InterruptedException {
         try (Tasks tasks = new Tasks(OPEN_LOOP_IN_FLIGHT)) {
             for (Plan.Window window : batches.plan().measured()) {
                 for (int number = share.index(); number < batches.count(window); number += share.of()) {
                     Batch batch = batches.make(window, number);
-                    long dueNanos = WallClock.sleepUntil(batches.dueMs(window, number));
-                    tasks.start(() -> send(batch, dueNanos));
+                    long madeMs = batches.dueMs(window, number);
+                    long dueMs = madeMs + ((number + 1) % STRAGGLER_EVERY == 0 ? straggle.toMillis() : 0);
+                    WallClock.sleepUntil(madeMs);
+                    tasks.start(() -> send(batch, WallClock.sleepUntil(dueMs)));
                 }
             }
             tasks.awaitAll();

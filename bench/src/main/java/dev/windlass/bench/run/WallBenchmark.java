@@ -31,16 +31,16 @@ public final class WallBenchmark {
         this.sender = new Sender(run.cluster());
     }
 
-    public void run(Share share, int analysts) throws InterruptedException {
+    public void run(Share share, int analysts, Duration straggle) throws InterruptedException {
         long startMs = run.plan().startMs(run.plan().measured().getFirst());
         run.progress().println("starting at " + startMs);
         if (share.index() != 0) {
-            sender.sendOnTime(run.batches(), share);
+            sender.sendOnTime(run.batches(), share, straggle);
             run.out().println(sender.report());
             return;
         }
         try (Tasks tasks = new Tasks(3)) {
-            tasks.start(() -> sender.sendOnTime(run.batches(), share));
+            tasks.start(() -> sender.sendOnTime(run.batches(), share, straggle));
             tasks.start(() -> watch(startMs));
             if (analysts > 0) {
                 tasks.start(() -> {

@@ -39,7 +39,7 @@ final class Attachment {
     /** Attaches all hooks, each of which must point to its survivor. */
     void attach(Superstep step, Hooks hooks) {
         Grouping bySurvivor = new Grouping(hooks.size(), hooks::pointer);
-        ForestWriter forest = new ForestWriter(step, context.partition());
+        ForestWriter forest = new ForestWriter(step, context);
         Outbox survivors = step.outbox(GROUPS);
         Rows merges = new Rows(MergeLog.MERGES.width(), hooks.size());
         Rows labels = new Rows(GROUPS.width());
@@ -53,7 +53,7 @@ final class Attachment {
             for (int hook = bySurvivor.first(group); hook != Grouping.END; hook = bySurvivor.next(hook)) {
                 int slot = hooks.slot(hook);
                 size += forest.size(slot);
-                largestPart = Math.max(largestPart, forest.carriedSize(slot));
+                largestPart = Math.max(largestPart, forest.largestPart(slot));
                 int label = forest.addLabel(slot, labels);
                 if (AccountId.compare(labels, label, 0, labels, smallest, 0) < 0) {
                     smallest = label;
@@ -80,11 +80,11 @@ final class Attachment {
     /** Adds the groups to this partition's survivors. */
     void finish(Finish finish) {
         Grouping bySurvivor = new Grouping(received.size(), row -> received.get(row, 0));
-        ForestWriter forest = new ForestWriter(finish, context.partition());
+        ForestWriter forest = new ForestWriter(finish, context);
         Rows ownLabel = new Rows(1);
         for (int survivor = 0; survivor < bySurvivor.groups(); survivor++) {
             int slot = Keys.addressIndex(bySurvivor.key(survivor));
-            long largestPart = forest.carriedSize(slot);
+            long largestPart = forest.largestPart(slot);
             int smallest = bySurvivor.first(survivor);
             forest.unlist(slot);
             for (int row = smallest; row != Grouping.END; row = bySurvivor.next(row)) {
@@ -98,7 +98,7 @@ final class Attachment {
             if (AccountId.compare(received, smallest, LABEL, ownLabel, forest.addLabel(slot, ownLabel), 0) < 0) {
                 forest.setLabel(slot, received, smallest, LABEL);
             }
-            forest.list(slot, forest.size(slot) - largestPart);
+            forest.list(slot, largestPart);
         }
         forest.listNewAccounts(context.window());
         forest.flush();

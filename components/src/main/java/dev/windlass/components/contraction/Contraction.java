@@ -41,6 +41,6 @@ public final class Contraction implements Job {
         flow.declare(Remainder.EDGES, Remainder.TRACES, Remainder.TRACED_HOOKS, Remainder.SOLUTIONS);
         flow.declare(Remainder.TRACES_SENT);
         ForestReader.declareQueries(flow);
-        flow.source(Link.FORMAT).window().iterate(context -> new ContractionLoop(context, remainderEdges));
+        flow.source(Link.FORMAT).window().iterateIncrementally(context -> new ContractionLoop(context, remainderEdges));
     }
 }

@@ -28,11 +28,13 @@ final class Hooks {
     private static final int MERGE = 2;
 
     private final long window;
+    private final int pass;
     private final KeyedRows bySlot;
     private final Rows merges;
 
     Hooks(LoopContext context) {
         window = context.window();
+        pass = context.pass();
         bySlot = context.keyedRows("hooks", 3);
         merges = context.rows("merges", MergeLog.MERGES.width());
     }
@@ -128,7 +130,7 @@ final class Hooks {
 
     private void record(int hook, Rows edges, int row, long order) {
         long target = Handle.address(edges.get(row, Edge.FAR));
-        int merge = Edge.add(merges, MergeLog.slotAndOrder(slot(hook), order), target, edges, row, false);
+        int merge = Edge.add(merges, MergeLog.slotAndOrder(slot(hook), pass, order), target, edges, row, false);
         merges.set(merge, MergeLog.WINDOW, window);
         bySlot.set(hook, MERGE, merge + 1L);
     }

@@ -74,6 +74,6 @@ public interface RingReader extends ComponentsReader {
      */
     record History(AccountId label, long size, @Nullable Long formedWindow, List<Merge> merges, boolean more) {}
 
-    /** A ring or a new account, with the label and size it had until {@code window}, and the link that brought it in. */
+    /** A ring or a new account, with the label and size it had just before, and the link that brought it in. */
     record Merge(long window, AccountId label, long size, Link link) {}
 }

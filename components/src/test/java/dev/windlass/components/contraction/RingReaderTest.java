@@ -41,7 +41,7 @@ class RingReaderTest {
         return Stream.of(1, 3, 64)
                 .flatMap(partitions -> Stream.of(0, 40, 100_000)
                         .flatMap(remainder ->
-                                IntStream.range(0, 4).mapToObj(seed -> Arguments.of(partitions, remainder, seed))));
+                                IntStream.range(0, 7).mapToObj(seed -> Arguments.of(partitions, remainder, seed))));
     }
 
     @ParameterizedTest
@@ -50,7 +50,8 @@ class RingReaderTest {
         Random random = new Random(seed);
         List<List<Link>> windows = Graphs.randomWindows(1_000L * partitions + 10L * remainder + seed, WINDOWS);
         try (Harness harness = new Harness(new Contraction(remainder), Contraction::reader, partitions, seed == 0)) {
-            windows.forEach(harness::run);
+            int passes = Math.max(1, seed - 2);
+            windows.forEach(links -> harness.runInPasses(links, passes));
             Set<Link> accepted = new HashSet<>();
             for (int window = 0; window < WINDOWS; window++) {
                 accepted.addAll(windows.get(window));
@@ -204,12 +205,14 @@ class RingReaderTest {
             assertThat(history.merges().stream().mapToLong(Merge::size).sum()).isEqualTo(ring.size() - 1);
         }
         for (Merge merge : history.merges()) {
-            Map<AccountId, Component> before = harness.expected((int) merge.window() - 1);
+
             assertThat(merge.window()).isBetween(history.formedWindow(), (long) window);
             assertThat(windows.get((int) merge.window()).contains(merge.link())).isTrue();
-            assertThat(Stream.of(merge.link().src(), merge.link().dst())
-                            .map(end -> before.getOrDefault(end, new Component(end, 1))))
-                    .containsOnlyOnce(new Component(merge.label(), merge.size()));
+            assertThat(harness.passStarts((int) merge.window()))
+                    .anySatisfy(before -> assertThat(
+                                    Stream.of(merge.link().src(), merge.link().dst())
+                                            .map(end -> before.getOrDefault(end, new Component(end, 1))))
+                            .containsOnlyOnce(new Component(merge.label(), merge.size())));
         }
     }
 }

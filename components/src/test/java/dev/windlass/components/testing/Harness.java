@@ -34,6 +34,8 @@ public final class Harness implements AutoCloseable {
     private final Oracle oracle = new Oracle();
     private final List<Map<AccountId, Component>> expected = new ArrayList<>();
 
+    private final List<List<Map<AccountId, Component>>> passStarts = new ArrayList<>();
+
     public Harness(ComponentsJob job, int partitions) {
         this(job, job::reader, partitions, false);
     }
@@ -46,8 +48,32 @@ public final class Harness implements AutoCloseable {
                 LocalRunner.Options.defaults().withPartitions(partitions).withRestoreAtEverySuperstep(restore));
     }
 
-    /** Deals the links out in turn, so that neighbouring ones never share a batch. Few links leave partitions idle. */
     public WindowRun run(List<Link> links) {
+        return runInPasses(links, 1);
+    }
+
+    public WindowRun runInPasses(List<Link> links, int passes) {
+        List<List<Rows>> input = new ArrayList<>();
+        List<Map<AccountId, Component>> starts = new ArrayList<>(List.of(expected(expected.size() - 1)));
+        for (int pass = 0; pass < passes; pass++) {
+            List<Link> part = links.subList(links.size() * pass / passes, links.size() * (pass + 1) / passes);
+            input.add(deal(part));
+            oracle.addAll(part);
+            starts.add(oracle.components());
+        }
+        WindowRun run = runner.runInPasses(expected.size(), input);
+        expected.add(starts.removeLast());
+        passStarts.add(starts);
+        return run;
+    }
+
+    /** Returns the components that each pass over a window started from. */
+    public List<Map<AccountId, Component>> passStarts(int window) {
+        return passStarts.get(window);
+    }
+
+    /** Deals the links out in turn, so that neighbouring ones never share a batch. Few links leave partitions idle. */
+    private List<Rows> deal(List<Link> links) {
         int batchCount = Math.min(2 * partitions, Math.ceilDiv(links.size(), 8));
         List<Rows> batches = new ArrayList<>();
         for (int index = 0; index < links.size(); index++) {
@@ -56,10 +82,7 @@ public final class Harness implements AutoCloseable {
             }
             Link.FORMAT.write(links.get(index), batches.get(index % batchCount));
         }
-        WindowRun run = runner.run(expected.size(), batches);
-        oracle.addAll(links);
-        expected.add(oracle.components());
-        return run;
+        return batches;
     }
 
     public ComponentsReader reader(int window) {

@@ -1,10 +1,13 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.WindowCount;
+import dev.windlass.engine.state.CarriedState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -19,14 +22,18 @@ final class Committer {
 
     private final Catalog catalog;
     private final Roster roster;
-    private List<WindowCount> running = List.of();
+    private final EngineSettings settings;
+    private EarlyPasses early;
+    private long batches;
     private @Nullable Batch batch;
 
     /** Starts at one, so that after a failure the window at fault runs alone, and can be cut. */
     private int batchWindows = 1;
 
-    Committer(Catalog catalog, Roster roster) {
-        this.catalog = catalog;
+    Committer(NodeContext node, Roster roster) {
+        this.catalog = node.catalog();
+        this.settings = node.settings();
+        this.early = new EarlyPasses(settings, CarriedState.NO_WINDOW);
         this.roster = roster;
     }
 
@@ -56,45 +63,92 @@ final class Committer {
                 .flatMap(report -> report.input().waiting().stream())
                 .filter(window -> window.window() > control.published() && window.window() < knownBelow)
                 .toList());
+        boolean ready = reports.stream().allMatch(report -> report.loop().ready());
+        if (early.window() != control.published() + 1) {
+            early = new EarlyPasses(settings, control.published() + 1);
+        }
         if (waiting.isEmpty()) {
+            if (ready
+                    && catalog.job().isIncremental()
+                    && early.isDue(recordsSoFar(reports), control.watermark().clock(), clusterTime)) {
+                start(control, new long[] {early.window()}, true);
+            }
             return commitEmptyBelow(control, knownBelow, clusterTime);
         }
-        if (reports.stream().allMatch(report -> report.loop().ready())) {
+        if (early.passes() > 0 && early.done().records() == waiting.getFirst().records()) {
+            return commit(control, early.window(), early.done(), clusterTime);
+        }
+        if (ready) {
+            int limit = early.passes() > 0 ? 1 : Math.min(batchWindows, waiting.size());
             int count = 0;
-            for (long records = 0; count < Math.min(batchWindows, waiting.size()) && records < BATCH_RECORDS; count++) {
+            for (long records = 0; count < limit && records < BATCH_RECORDS; count++) {
                 records += waiting.get(count).records();
             }
-            running = waiting.subList(0, count);
-            batch = new Batch(
-                    control.published(),
-                    running.stream().mapToLong(WindowCount::window).toArray());
+            start(
+                    control,
+                    waiting.stream().limit(count).mapToLong(WindowCount::window).toArray(),
+                    false);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
+    }
+
+    /** Returns how many records the window after the published one has, or 0 if it is not open. */
+    private long recordsSoFar(List<Report> reports) {
+        return reports.stream()
+                .map(report -> report.input().firstOpen())
+                .filter(count -> count.window() == early.window())
+                .mapToLong(WindowCount::records)
+                .sum();
+    }
+
+    private void start(Control control, long[] windows, boolean isEarly) {
+        batch = new Batch(++batches, control.published(), windows, early.passes(), isEarly);
     }
 
     private Control commitBatch(Control control, Batch done, List<Report> reports, long clusterTime) {
         List<Report.Finished> finished = reports.stream()
                 .map(report -> report.loop().finished())
-                .filter(result -> result != null && result.after() == done.after())
+                .filter(result -> result != null && result.batch() == done.number())
                 .toList();
         // With fewer partitions than members, only as many members run the batch.
         if (finished.size() < Math.min(reports.size(), control.plan().shape().partitions())) {
             return control;
         }
-        Control next = control;
-        for (int index = 0; index < running.size(); index++) {
-            long[] totals = catalog.identities();
-            for (Report.Finished member : finished) {
-                totals = catalog.fold(totals, member.results().get(index).totals());
-            }
-            WindowCount window = running.get(index);
-            next = commitEmptyBelow(next, window.window(), clusterTime);
-            next = commit(
-                    next, window, finished.getFirst().results().get(index).supersteps(), named(totals), clusterTime);
-        }
         batch = null;
+        if (done.early() || done.pass() > 0) {
+            early.add(sum(finished, 0));
+            return startBatch(control, reports, clusterTime);
+        }
+        Control next = control;
+        for (int index = 0; index < done.windows().length; index++) {
+            next = commit(
+                    commitEmptyBelow(next, done.windows()[index], clusterTime),
+                    done.windows()[index],
+                    sum(finished, index),
+                    clusterTime);
+        }
         batchWindows = Math.min(Batch.MAX_WINDOWS, batchWindows * BATCH_GROWTH);
         return next;
+    }
+
+    /** Returns all members' result for one window of a batch. */
+    private Report.Result sum(List<Report.Finished> finished, int index) {
+        return finished.stream()
+                .map(member -> member.results().get(index))
+                .reduce((left, right) -> new Report.Result(
+                        left.supersteps(),
+                        left.records() + right.records(),
+                        catalog.fold(left.totals(), right.totals())))
+                .orElseThrow();
+    }
+
+    private Control commit(Control control, long window, Report.Result result, long clusterTime) {
+        return commit(
+                control,
+                new WindowCount(window, result.records()),
+                result.supersteps(),
+                named(result.totals()),
+                clusterTime);
     }
 
     private static Control commitEmptyBelow(Control control, long window, long clusterTime) {

@@ -77,7 +77,7 @@ final class Coordinator {
         this.cell = cell;
         this.wroteAt = claimedAt;
         this.roster = new Roster(fibers, node.settings().nodes(), predecessor);
-        this.committer = new Committer(node.catalog(), roster);
+        this.committer = new Committer(node, roster);
         this.herald =
                 new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
         this.membership = new Membership(fibers, roster);
@@ -187,12 +187,12 @@ final class Coordinator {
         next = closeByWallClock(next);
         Optional<Plan> plan = replan(next);
         if (plan.isPresent()) {
-            committer = new Committer(node.catalog(), roster);
+            committer = new Committer(node, roster);
             next = next.withPlan(plan.get());
         } else if (hasPlanned && !cancelled) {
             next = committer.advance(next, clusterTime());
         }
-        if (running == null && committer.batch() != null) {
+        if (committer.batch() != null && !committer.batch().equals(running)) {
             herald.announce();
         }
         if (!next.equals(stored)) {

@@ -45,7 +45,7 @@ public final class Exchange implements AutoCloseable {
     private final long bufferBytes;
     private final Signal arrived;
     private final NavigableMap<Barrier, Round> rounds = new TreeMap<>();
-    private Barrier passed = new Barrier(CarriedState.NO_WINDOW, 0);
+    private Barrier passed = new Barrier(CarriedState.NO_WINDOW, 0, 0);
     private String waitingFor = "";
 
     /** Frames are sent in {@code scope}, and sent again until they arrive or it is cancelled. */

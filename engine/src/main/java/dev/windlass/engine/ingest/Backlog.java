@@ -38,6 +38,11 @@ public final class Backlog {
         return input == null ? List.of() : List.copyOf(input.batches);
     }
 
+    public long records(long window) {
+        WindowInput input = windows.get(window);
+        return input == null ? 0 : input.records;
+    }
+
     /** Returns the first windows before the given one, as many as a batch can hold. */
     public List<WindowCount> waitingBelow(long window) {
         return windows.headMap(window).entrySet().stream()

@@ -2,6 +2,7 @@ package dev.windlass.engine.local;
 
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
@@ -56,18 +57,30 @@ public final class LocalRunner implements AutoCloseable {
      * @throws EngineException if the job fails, in which case the window has changed nothing
      */
     public WindowRun run(long window, List<Rows> batches) {
+        return runInPasses(window, List.of(batches));
+    }
+
+    /** Like {@link #run}, with one pass of an incremental job for each list of batches. Returns the last one's cost. */
+    public WindowRun runInPasses(long window, List<List<Rows>> passes) {
+        if (passes.size() > (catalog.job().isIncremental() ? LoopContext.MAX_PASSES : 1)) {
+            throw new IllegalArgumentException("The job cannot run a window in " + passes.size() + " passes");
+        }
         if (window <= latestWindow) {
             throw new IllegalArgumentException("Window " + window + " does not come after window " + latestWindow);
         }
-        long records = batches.stream().mapToLong(Rows::size).sum();
         WindowRun run = new WindowRun(0, 0, new long[states.size()]);
-        if (records > 0) {
-            try {
-                run = runLoop(window, deal(batches), new PoolThreads(records >= PARALLEL_FROM_RECORDS));
-            } catch (EngineException e) {
-                states.forEach(state -> state.rollBackTo(latestWindow));
-                throw e;
+        try {
+            int pass = 0;
+            for (List<Rows> batches : passes) {
+                long records = batches.stream().mapToLong(Rows::size).sum();
+                if (records > 0) {
+                    run = runLoop(window, pass++, deal(batches), new PoolThreads(records >= PARALLEL_FROM_RECORDS));
+                }
             }
+        } catch (EngineException e) {
+            states.forEach(state -> state.rollBackTo(latestWindow));
+            totals.remove(window);
+            throw e;
         }
         latestWindow = window;
         long oldestKept = window - options.keptWindows() + 1;
@@ -105,8 +118,8 @@ public final class LocalRunner implements AutoCloseable {
         states.forEach(CarriedState::close);
     }
 
-    private WindowRun runLoop(long window, List<List<Rows>> inputs, Threads threads) {
-        List<WindowLoop.Share> shares = newShares(window, inputs);
+    private WindowRun runLoop(long window, int pass, List<List<Rows>> inputs, Threads threads) {
+        List<WindowLoop.Share> shares = newShares(window, pass, inputs);
         WindowLoop loop = newLoop(window, shares, threads);
         long messages = 0;
         while (!loop.ended()) {
@@ -114,10 +127,10 @@ public final class LocalRunner implements AutoCloseable {
             Tally tally = loop.superstep(mail);
             loop.advance(tally, mail);
             messages += tally.messages();
-            if (options.restoreAtEverySuperstep() && loop.canCut()) {
+            if (options.restoreAtEverySuperstep() && pass == 0 && loop.canCut()) {
                 List<List<byte[]>> cut = save(loop, shares);
                 states.forEach(state -> state.rollBackTo(latestWindow));
-                shares = newShares(window, inputs);
+                shares = newShares(window, pass, inputs);
                 loop = newLoop(window, shares, threads);
                 restore(loop, shares, cut);
             }
@@ -140,10 +153,10 @@ public final class LocalRunner implements AutoCloseable {
         return inputs;
     }
 
-    private List<WindowLoop.Share> newShares(long window, List<List<Rows>> inputs) {
+    private List<WindowLoop.Share> newShares(long window, int pass, List<List<Rows>> inputs) {
         return states.stream()
                 .map(state -> new WindowLoop.Share(
-                        new PartitionLoop(catalog, window, state.partition(), states.size()),
+                        new PartitionLoop(catalog, window, pass, state.partition(), states.size()),
                         state,
                         inputs.get(state.partition())))
                 .toList();

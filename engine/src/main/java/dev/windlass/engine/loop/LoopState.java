@@ -11,13 +11,15 @@ import java.util.Map;
 /** One loop's private state in one partition and window. */
 final class LoopState implements LoopContext {
     private final long window;
+    private final int pass;
     private final int partition;
     private final int partitions;
     private final Map<String, Rows> plain = new LinkedHashMap<>();
     private final Map<String, KeyedRows> keyed = new LinkedHashMap<>();
 
-    LoopState(long window, int partition, int partitions) {
+    LoopState(long window, int pass, int partition, int partitions) {
         this.window = window;
+        this.pass = pass;
         this.partition = partition;
         this.partitions = partitions;
     }
@@ -25,6 +27,11 @@ final class LoopState implements LoopContext {
     @Override
     public long window() {
         return window;
+    }
+
+    @Override
+    public int pass() {
+        return pass;
     }
 
     @Override

@@ -11,13 +11,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt at one window in one partition: takes the job through its loops, and saves and restores it.
+ * One pass over one window in one partition: takes the job through its loops, and saves and restores it.
  *
  * <p>Its methods run the job's code, so they are for compute threads. Once one has thrown, all later ones do.
  */
 public final class PartitionLoop {
     private final Catalog catalog;
     private final long window;
+    private final int pass;
     private final int partition;
     private final int partitions;
     private int stage;
@@ -27,9 +28,10 @@ public final class PartitionLoop {
     private long work;
     private @Nullable EngineException failure;
 
-    public PartitionLoop(Catalog catalog, long window, int partition, int partitions) {
+    public PartitionLoop(Catalog catalog, long window, int pass, int partition, int partitions) {
         this.catalog = catalog;
         this.window = window;
+        this.pass = pass;
         this.partition = partition;
         this.partitions = partitions;
         this.totals = catalog.identities();
@@ -47,6 +49,9 @@ public final class PartitionLoop {
     }
 
     synchronized void superstep(CarriedState state, Position position, List<Mail.Parcel> inbox, Lane lane) {
+        if (position.barriers() == 0) {
+            state.beginPass(window);
+        }
         if (position.stage() > stage) {
             List<Rows> emitted = finishStage(state, position);
             run = newRun(++stage);
@@ -106,7 +111,8 @@ public final class PartitionLoop {
     }
 
     private StageRun newRun(int stageNumber) {
-        return new StageRun(catalog.job().stages().get(stageNumber), new LoopState(window, partition, partitions));
+        return new StageRun(
+                catalog.job().stages().get(stageNumber), new LoopState(window, pass, partition, partitions));
     }
 
     private void runJob(String when, CarriedState state, Consumer<Loop> call) {

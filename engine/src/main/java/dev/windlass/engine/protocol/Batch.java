@@ -1,10 +1,23 @@
 package dev.windlass.engine.protocol;
 
 /**
- * Closed windows that have input, to be run in order and committed together.
+ * Windows that have input, to be run in order and synced together.
  *
- * @param after the last window published before them, which also identifies the batch within its epoch
+ * @param number counts the batches of an epoch, from 1
+ * @param after the last window published before them
+ * @param pass how many early passes the first window has had
+ * @param early whether this is a pass over one window that is still open
  */
-public record Batch(long after, long[] windows) {
+public record Batch(long number, long after, long[] windows, int pass, boolean early) {
     public static final int MAX_WINDOWS = 256;
+
+    /** Returns the window whose changes so far this batch builds on. */
+    public long base() {
+        return pass == 0 ? after : windows[0];
+    }
+
+    /** A cut builds on published state and on all of a window's input, as only a batch's first window can. */
+    public boolean mayCut(long window) {
+        return window == windows[0] && pass == 0 && !early;
+    }
 }

@@ -37,6 +37,7 @@ public record Report(
      * @param arriving the input that it has accepted in the last second
      * @param sealedBelow earlier windows are closed here, and all their input is logged and counted
      * @param waiting the first of those that have input here and are not published
+     * @param firstOpen what it has logged so far for the first open window
      */
     public record Input(
             boolean accepting,
@@ -44,6 +45,7 @@ public record Report(
             List<WindowCount> arriving,
             long sealedBelow,
             List<WindowCount> waiting,
+            WindowCount firstOpen,
             long backlogBytes) {
         /** Returns the window before which {@link #waiting} leaves none out. */
         public long listedBelow() {
@@ -67,9 +69,9 @@ public record Report(
             String failure,
             @Nullable Finished finished) {}
 
-    /** A node's results for the {@link Batch} with the same {@code after}. */
-    public record Finished(long after, List<Result> results) {}
+    /** A node's results for the {@link Batch} with that number. */
+    public record Finished(long batch, List<Result> results) {}
 
-    /** A node's result for one window. */
-    public record Result(int supersteps, long[] totals) {}
+    /** The result of one pass over a window, in which the loop took that many records. */
+    public record Result(int supersteps, long records, long[] totals) {}
 }

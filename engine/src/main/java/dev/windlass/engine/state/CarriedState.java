@@ -72,6 +72,13 @@ public final class CarriedState implements AutoCloseable {
         }
     }
 
+    /** Enters a window, and starts a new list of {@link #changes}. */
+    public synchronized void beginPass(long window) {
+        enter(window);
+        tables.values().forEach(VersionedTable::beginPass);
+        archives.values().forEach(ShelvedArchive::beginPass);
+    }
+
     /** Returns a table, for use while holding the monitor. */
     public Table table(TableSpec spec) {
         return declared(tables, spec.name());
@@ -86,7 +93,7 @@ public final class CarriedState implements AutoCloseable {
         return type.cast(caches.computeIfAbsent(type, _ -> create.get()));
     }
 
-    /** Returns what the current window has changed so far. */
+    /** Returns what the current pass has changed so far. */
     public synchronized WindowChanges changes() {
         return new WindowChanges(
                 latestWindow,
@@ -99,7 +106,7 @@ public final class CarriedState implements AutoCloseable {
     }
 
     public synchronized void apply(WindowChanges changes) {
-        enter(changes.window());
+        beginPass(changes.window());
         changes.tables().forEach(table -> declared(tables, table.name()).apply(table));
         changes.archives().forEach(archive -> declared(archives, archive.name()).append(archive.added()));
     }

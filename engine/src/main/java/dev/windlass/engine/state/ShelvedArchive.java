@@ -28,8 +28,12 @@ final class ShelvedArchive implements Archive, AutoCloseable {
         this.shelf = new Shelf(scratch);
     }
 
-    void begin(long window) {
+    void beginPass() {
         carriedSize = size;
+    }
+
+    void begin(long window) {
+        beginPass();
         marks.begin(window, size);
     }
 
@@ -61,7 +65,7 @@ final class ShelvedArchive implements Archive, AutoCloseable {
         return result;
     }
 
-    /** Returns what the window that began last has added so far, if anything. */
+    /** Returns what the pass that began last has added so far, if anything. */
     Optional<WindowChanges.ArchiveChanges> changes() {
         return size == carriedSize
                 ? Optional.empty()

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * A {@link Table} that holds its newest values in place, and an undo log of the values that they replaced.
  *
- * <p>The first write to an older row in a window logs the row. The same log serves to read earlier windows, to roll
+ * <p>The first write to an older row in a pass logs the row. The same log serves to read earlier windows, to roll
  * back, and to list a window's changes. Rows are only ever appended, so a new row needs no entry.
  */
 final class VersionedTable extends TableKeys implements Table {
@@ -36,9 +36,13 @@ final class VersionedTable extends TableKeys implements Table {
         this.undoLog = new Rows(spec.width());
     }
 
-    void begin(long window) {
+    void beginPass() {
         carriedSize = rows.size();
         carriedUndoSize = undoLog.size();
+    }
+
+    void begin(long window) {
+        beginPass();
         rowMarks.begin(window, carriedSize);
         undoMarks.begin(window, carriedUndoSize);
     }
@@ -81,7 +85,7 @@ final class VersionedTable extends TableKeys implements Table {
         return rows.get(slot, field);
     }
 
-    /** Returns what the window that began last has changed so far, if anything. */
+    /** Returns what the pass that began last has changed so far, if anything. */
     Optional<WindowChanges.TableChanges> changes() {
         if (rows.size() == carriedSize && undoLog.size() == carriedUndoSize) {
             return Optional.empty();
@@ -145,7 +149,11 @@ final class VersionedTable extends TableKeys implements Table {
     int[] changedSlots(long window) {
         int from = undoMarks.lengthAfter(window - 1, undoLog.size());
         int to = undoMarks.lengthAfter(window, undoLog.size());
-        return IntStream.range(from, to).map(this::slotOf).toArray();
+        int sizeBefore = rowMarks.lengthAfter(window - 1, rows.size());
+        return IntStream.range(from, to)
+                .filter(entry -> previousHead(entry) <= from && slotOf(entry) < sizeBefore)
+                .map(this::slotOf)
+                .toArray();
     }
 
     /** Returns the table as a window left it. The view is valid until the table next changes. */

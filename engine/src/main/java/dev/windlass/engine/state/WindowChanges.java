@@ -3,7 +3,7 @@ package dev.windlass.engine.state;
 import dev.windlass.api.Rows;
 import java.util.List;
 
-/** What one window did to one partition's carried state. Part of the stored format. */
+/** What one pass over a window did to one partition's carried state. Part of the stored format. */
 public record WindowChanges(long window, List<TableChanges> tables, List<ArchiveChanges> archives) {
     /**
      * One table's changes.

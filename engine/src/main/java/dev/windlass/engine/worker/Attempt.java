@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
@@ -44,7 +45,7 @@ final class Attempt {
     private final Threads threads;
     private @Nullable Batch directed;
     private Report.@Nullable Finished finished;
-    private long lastAfter = Long.MIN_VALUE;
+    private long lastBatch;
     private boolean ready;
     private Supplier<String> activity = () -> "stopping the previous attempt";
     private String failure = "";
@@ -103,6 +104,7 @@ final class Attempt {
 
     private void run() {
         try {
+            partitions.forEach(Partition::restartPasses);
             activity = () -> "restoring "
                     + partitions.stream()
                             .filter(partition -> !isRestored(partition))
@@ -116,9 +118,9 @@ final class Attempt {
             while (true) {
                 activity = () -> "";
                 onChange.run();
-                changed.await(() -> directed != null && directed.after() > lastAfter);
+                changed.await(() -> directed != null && directed.number() > lastBatch);
                 Batch batch = Objects.requireNonNull(directed);
-                lastAfter = batch.after();
+                lastBatch = batch.number();
                 finished = runBatch(batch, logs);
             }
         } catch (EngineException | UncheckedIOException e) {
@@ -135,15 +137,22 @@ final class Attempt {
         List<List<WindowChanges>> changes =
                 logs.stream().<List<WindowChanges>>map(_ -> new ArrayList<>()).toList();
         for (long window : batch.windows()) {
-            // A cut builds on published state, which only a batch's first window starts from.
-            WindowLoop loop = runLoop(window, logs, window == batch.windows()[0]);
+            Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
+            for (int index = 0; index < logs.size(); index++) {
+                shares.put(partitions.get(index).share(window), logs.get(index));
+            }
+            long records = shares.keySet().stream()
+                    .flatMap(share -> share.input().stream())
+                    .mapToLong(Rows::size)
+                    .sum();
+            WindowLoop loop = runLoop(batch, window, shares);
             List<PartitionLoop.Outcome> outcomes = loop.finish();
             long[] totals = node.catalog().identities();
             for (int index = 0; index < outcomes.size(); index++) {
                 changes.get(index).add(outcomes.get(index).changes());
                 totals = node.catalog().fold(totals, outcomes.get(index).totals());
             }
-            results.add(new Report.Result(loop.position().barriers(), totals));
+            results.add(new Report.Result(loop.position().barriers(), records, totals));
         }
         activity = () -> "syncing the changes of window " + batch.windows()[0];
         node.fibers().forEach(IntStream.range(0, logs.size()).boxed().toList(), index -> {
@@ -152,17 +161,13 @@ final class Attempt {
                     .compute(() -> log.encode(batch, changes.get(index)))
                     .ifPresent(record -> node.fibers().await(log.append(batch, record)));
         });
-        return new Report.Finished(batch.after(), results);
+        return new Report.Finished(batch.number(), results);
     }
 
-    private WindowLoop runLoop(long window, List<StateLog> logs, boolean mayCut) {
-        Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
-        for (int index = 0; index < logs.size(); index++) {
-            shares.put(partitions.get(index).share(window), logs.get(index));
-        }
+    private WindowLoop runLoop(Batch batch, long window, Map<WindowLoop.Share, StateLog> shares) {
         var limits = new WindowLoop.Limits(
                 node.settings().partitions(), node.settings().maxSupersteps(), exchange.bufferBytes());
-        Mail feedback = exchange.mail(new Barrier(window, -1));
+        Mail feedback = exchange.mail(new Barrier(window, batch.pass(), -1));
         WindowLoop loop =
                 new WindowLoop(node.catalog(), limits, threads, window, List.copyOf(shares.keySet()), feedback);
         activity = () -> ("in superstep " + loop.position().barriers() + " of window " + window + " "
@@ -171,9 +176,9 @@ final class Attempt {
         Cutter cutter = new Cutter(node, plan, window, loop, shares);
         cutter.resume();
         while (!loop.ended()) {
-            Barrier barrier = new Barrier(window, loop.position().barriers());
+            Barrier barrier = new Barrier(window, batch.pass(), loop.position().barriers());
             Mail mail = exchange.mail(barrier);
-            Tally own = loop.superstep(mail).withCutWanted(mayCut && cutter.isDue());
+            Tally own = loop.superstep(mail).withCutWanted(batch.mayCut(window) && cutter.isDue());
             Tally total = exchange.pass(barrier, own);
             loop.advance(total, mail);
             cutter.afterBarrier(total);

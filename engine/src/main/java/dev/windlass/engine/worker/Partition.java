@@ -76,12 +76,15 @@ final class Partition {
         return input.trouble().isEmpty() ? state.trouble() : input.trouble();
     }
 
-    /** Returns this partition's share of an attempt at a closed window. Both sides must be restored. */
+    /** Returns this partition's share of the next pass over a window. Both sides must be restored. */
     WindowLoop.Share share(long window) {
-        return new WindowLoop.Share(
-                preparer.take(window),
-                state().orElseThrow().state(),
-                input().orElseThrow().backlog().batches(window));
+        return preparer.take(
+                window, input().orElseThrow().backlog(), state().orElseThrow().state());
+    }
+
+    /** Makes all unpublished input wait for a loop again. */
+    void restartPasses() {
+        preparer.restart();
     }
 
     void dropPublished() {

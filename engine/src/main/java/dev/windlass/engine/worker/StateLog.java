@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  * stands in for all older ones. Being of a window long past, it never changes while it is written, so it holds nothing up.
  *
  * <p>Changes are logged before they are committed, so the journal may end with some that never were. Each record
- * therefore names the published window that it builds on, and overrides whatever came after that.
+ * therefore names the window that it builds on, and overrides whatever came after that.
  */
 final class StateLog {
     private static final StoredFormat<Changes> CHANGES = new StoredFormat<>("state", Changes.class, 1);
@@ -81,7 +81,7 @@ final class StateLog {
                 windows.stream().filter(changes -> !changes.isEmpty()).toList();
         return changed.isEmpty() && !endsWithAborted
                 ? Optional.empty()
-                : Optional.of(CHANGES.encode(new Changes(batch.after(), changed)));
+                : Optional.of(CHANGES.encode(new Changes(batch.base(), changed)));
     }
 
     /** Appends what {@link #encode} returned. */

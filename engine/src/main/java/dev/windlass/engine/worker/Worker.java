@@ -207,11 +207,10 @@ public final class Worker {
 
     private Report.Input reportInput() {
         List<InputLog> logs = inputLogs();
+        long firstOpen = view.progress().firstOpen();
         long sealedBelow = logs.size() < partitions.size()
                 ? 0
-                : logs.stream()
-                        .mapToLong(InputLog::sealedBelow)
-                        .reduce(view.progress().firstOpen(), Math::min);
+                : logs.stream().mapToLong(InputLog::sealedBelow).reduce(firstOpen, Math::min);
         return new Report.Input(
                 partitions.values().stream().allMatch(Partition::isAccepting),
                 admission.isPushingBack(),
@@ -220,6 +219,11 @@ public final class Worker {
                 WindowCount.merge(logs.stream()
                         .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
                         .toList()),
+                new WindowCount(
+                        firstOpen,
+                        logs.stream()
+                                .mapToLong(log -> log.backlog().records(firstOpen))
+                                .sum()),
                 admission.backlogBytes());
     }
 }

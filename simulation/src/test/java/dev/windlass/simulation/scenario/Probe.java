@@ -32,7 +32,8 @@ final class Probe {
     private JobPlan.Stage probed(int index, JobPlan.Stage stage) {
         return new JobPlan.Stage(
                 stage.transform(),
-                context -> probed(index, context, stage.loop().create(context)));
+                context -> probed(index, context, stage.loop().create(context)),
+                stage.incremental());
     }
 
     private Loop probed(int stage, LoopContext context, Loop loop) {

@@ -105,6 +105,10 @@ final class Merges {
         static final Comparator<Hook> OLDEST_FIRST =
                 Comparator.comparingLong(Hook::window).thenComparingLong(Hook::order);
 
+        boolean isFromEarlierPassThan(Hook other) {
+            return window != other.window ? window < other.window : MergeLog.pass(order) < MergeLog.pass(other.order);
+        }
+
         private static Hook read(Rows merges, int row) {
             return new Hook(
                     merges.get(row, MergeLog.WINDOW),

@@ -60,7 +60,7 @@ final class PathSearch {
     List<Hook> exits(List<Long> children) {
         List<Gap> gaps = children.stream().map(child -> new Gap(child, root)).toList();
         search(gaps, (gap, latest) -> {
-            if (gap.exit != null && latest.hook.window() < gap.exit.window()) {
+            if (gap.exit != null && latest.hook.isFromEarlierPassThan(gap.exit)) {
                 return List.of();
             }
             gap.splitAt(latest);

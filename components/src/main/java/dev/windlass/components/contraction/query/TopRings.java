@@ -80,9 +80,8 @@ final class TopRings {
             long end = Math.min(limit, answer.size() + sizes.get(slot, SizeIndex.ROOTS));
             int entry = (int) sizes.get(slot, SizeIndex.NEWEST);
             for (; answer.size() < end; entry = Forest.reference(entries.get(entry, 0))) {
-                int root = rootOf(entry);
-                if (Forest.isRoot(accounts, root) && Forest.size(accounts, root) == sizes.get(slot, 0)) {
-                    add(root, entry >= firstEntryOfWindow ? entries.get(entry, 1) : 0);
+                if (isCurrent(entry)) {
+                    add(rootOf(entry), entry >= firstEntryOfWindow ? entries.get(entry, 1) : 0);
                 }
             }
         }
@@ -94,7 +93,7 @@ final class TopRings {
         long threshold = 0;
         for (int entry = firstEntryOfWindow; entries.has(entry); entry++) {
             long growth = entries.get(entry, 1);
-            if (growth > threshold && Forest.size(accounts, rootOf(entry)) <= maxSize) {
+            if (growth > threshold && entries.get(entry, 2) <= maxSize && isCurrent(entry)) {
                 top.add(new Grown(rootOf(entry), growth));
                 if (top.size() > limit) {
                     threshold = top.remove().growth;
@@ -103,6 +102,11 @@ final class TopRings {
         }
         top.forEach(grown -> add(grown.root, grown.growth));
         return answer;
+    }
+
+    private boolean isCurrent(int entry) {
+        int root = rootOf(entry);
+        return Forest.isRoot(accounts, root) && Forest.size(accounts, root) == entries.get(entry, 2);
     }
 
     private int rootOf(int entry) {

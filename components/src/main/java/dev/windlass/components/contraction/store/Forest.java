@@ -19,13 +19,13 @@ import dev.windlass.components.common.AccountLayout;
  * </pre>
  *
  * <p>So a new row of zeros is a component of one. An attached account's row never changes again. Its parent is the root
- * that survived that window, which was at least half its size, so the depth is logarithmic.
+ * that survived that pass, which was at least half its size, so the depth is logarithmic.
  */
 public final class Forest {
     /** The name carries the version of all that this job stores: a cluster refuses state under other names. */
     public static final TableSpec ACCOUNTS = new TableSpec("forest-v1", 3);
 
-    /** For each window that brought this partition new accounts: the window, and the first new slot. */
+    /** For each pass that brought this partition new accounts: the window, and the first new slot. */
     public static final ArchiveSpec ARRIVALS = new ArchiveSpec("arrivals", 2);
 
     /** The reference to no row. */

@@ -3,6 +3,7 @@ package dev.windlass.components.contraction.store;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
@@ -18,10 +19,12 @@ public final class ForestWriter {
     private final Appender formerRings;
     private final Appender sizeEntries;
     private final Appender arrivals;
+    private final WindowStart start;
     private int nextMerge;
 
-    public ForestWriter(LoopPhase phase, int partition) {
-        this.partition = partition;
+    public ForestWriter(LoopPhase phase, LoopContext context) {
+        partition = context.partition();
+        start = WindowStart.of(phase, context.window());
         accounts = phase.table(Forest.ACCOUNTS);
         labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
         sizes = phase.table(SizeIndex.SIZES);
@@ -36,9 +39,9 @@ public final class ForestWriter {
         return Forest.size(accounts, root);
     }
 
-    /** Returns the size of a root that has not grown yet, or 0 if the account is new in this window. */
-    public long carriedSize(int root) {
-        return root < accounts.carriedSize() ? size(root) : 0;
+    /** Returns the size of the previous window's largest ring within a root that this pass has not grown yet. */
+    public long largestPart(int root) {
+        return root < accounts.carriedSize() ? start.largestPart(root, size(root)) : 0;
     }
 
     /** Adds a row whose key is a root's label, and returns its number. */
@@ -88,23 +91,27 @@ public final class ForestWriter {
         }
     }
 
-    /** Lists a root under the size that this window leaves it with. */
-    public void list(int root, long growth) {
+    /** Lists a root under the size that this pass leaves it with. */
+    public void list(int root, long largestPart) {
+        start.noteGrown(root, largestPart);
         int size = sizes.insert(size(root));
         long listed = sizes.get(size, SizeIndex.ROOTS);
         int previous = listed == 0 ? Forest.NONE : (int) sizes.get(size, SizeIndex.NEWEST);
         sizes.set(size, SizeIndex.ROOTS, listed + 1);
-        sizes.set(size, SizeIndex.NEWEST, sizeEntries.add(Forest.pack(root, previous), growth));
+        sizes.set(
+                size,
+                SizeIndex.NEWEST,
+                sizeEntries.add(Forest.pack(root, previous), size(root) - largestPart, size(root)));
     }
 
-    /** Notes that this window's new accounts arrived, and lists those that are still alone. */
+    /** Notes that this pass's new accounts arrived, and lists those that are still alone. */
     public void listNewAccounts(long window) {
         if (accounts.size() > accounts.carriedSize()) {
             arrivals.add(window, accounts.carriedSize());
         }
         for (int slot = accounts.carriedSize(); slot < accounts.size(); slot++) {
             if (Forest.isRoot(accounts, slot) && size(slot) == 1) {
-                list(slot, 1);
+                list(slot, 0);
             }
         }
     }
@@ -117,7 +124,7 @@ public final class ForestWriter {
         arrivals.flush();
     }
 
-    /** Gathers rows of two fields for one append, and tells at once which number each will get. */
+    /** Gathers rows for one append, and tells at once which number each will get. */
     private static final class Appender {
         private final Archive archive;
         private final int first;
@@ -131,6 +138,10 @@ public final class ForestWriter {
 
         int add(long firstField, long secondField) {
             return first + rows.add(firstField, secondField);
+        }
+
+        int add(long firstField, long secondField, long thirdField) {
+            return first + rows.add(firstField, secondField, thirdField);
         }
 
         void flush() {

@@ -5,7 +5,7 @@ import dev.windlass.api.ArchiveSpec;
 /**
  * The archives that say how each component was put together.
  *
- * <p>The roots of one partition that a window attaches to one survivor are a <em>group</em>, whose merges are stored
+ * <p>The roots of one partition that one pass attaches to one survivor are a <em>group</em>, whose merges are stored
  * side by side at that partition. The survivor keeps a linked list of its groups. A component's members are its root,
  * the accounts in its groups, and the members of the rings that those accounts were roots of.
  */
@@ -25,10 +25,19 @@ public final class MergeLog {
 
     public static final int WINDOW = Edge.WIDTH;
 
+    private static final int ORDER_IN_PASS_BITS = 24;
+
     private MergeLog() {}
 
-    public static long slotAndOrder(int slot, long order) {
-        return Forest.pack(order, slot);
+    public static long slotAndOrder(int slot, int pass, long orderInPass) {
+        if (orderInPass >>> ORDER_IN_PASS_BITS != 0) {
+            throw new IllegalStateException("A pass of contraction has at most 2^24 supersteps and remaining edges");
+        }
+        return Forest.pack((long) pass << ORDER_IN_PASS_BITS | orderInPass, slot);
+    }
+
+    public static long pass(long order) {
+        return order >>> ORDER_IN_PASS_BITS;
     }
 
     public static int slot(long slotAndOrder) {

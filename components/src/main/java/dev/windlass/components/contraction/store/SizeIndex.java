@@ -12,8 +12,8 @@ public final class SizeIndex {
     /** A size, how many roots have it now, and the newest entry of its list. */
     public static final TableSpec SIZES = new TableSpec("sizes", 3);
 
-    /** A root's slot and the previous entry of its size, then how much it grew in the window that added the entry. */
-    public static final ArchiveSpec ENTRIES = new ArchiveSpec("size-entries", 2);
+    /** A root's slot and the previous entry of its size, how much it had grown in the entry's window, and the size. */
+    public static final ArchiveSpec ENTRIES = new ArchiveSpec("size-entries", 3);
 
     public static final int ROOTS = 1;
     public static final int NEWEST = 2;
