@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class BookieSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BookieSupervisor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
     private static final Duration HOPELESS_INTERVAL = Duration.ofSeconds(3);
     private static final int FAILURES_BEFORE_SETTING_ASIDE = 3;
 
@@ -106,7 +107,7 @@ final class BookieSupervisor implements AutoCloseable {
     private void check(Run current) {
         try {
             current.bookie().requireHealthy();
-            current.bookie().collectGarbage();
+            current.bookie().collectGarbage(peers.spaced(COLLECTION_INTERVAL));
             if (current.repairer().isComplete()) {
                 directory.discardDamagedStore();
             }

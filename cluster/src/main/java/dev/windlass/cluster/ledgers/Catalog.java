@@ -19,7 +19,9 @@ import org.apache.bookkeeper.versioning.Version;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
@@ -152,13 +154,16 @@ final class Catalog implements AutoCloseable {
     }
 
     /** Returns those of some ledgers that certainly have no record. */
-    CompletableFuture<Set<Long>> deletedAmong(Collection<Long> ledgerIds) {
+    CompletableFuture<Set<Long>> deletedAmong(List<Long> ledgerIds) {
         return session.call(zooKeeper -> {
             awaitQuorum(zooKeeper);
+            // One request, which is answered for each record on its own. A record has no children to send.
+            List<OpResult> found = zooKeeper.multi(
+                    ledgerIds.stream().map(id -> Op.getChildren(recordPath(id))).toList());
             Set<Long> deleted = new HashSet<>();
-            for (long ledgerId : ledgerIds) {
-                if (zooKeeper.exists(recordPath(ledgerId), false) == null) {
-                    deleted.add(ledgerId);
+            for (int i = 0; i < found.size(); i++) {
+                if (found.get(i) instanceof OpResult.ErrorResult error && error.getErr() == Code.NONODE.intValue()) {
+                    deleted.add(ledgerIds.get(i));
                 }
             }
             return deleted;
@@ -201,16 +206,19 @@ final class Catalog implements AutoCloseable {
     private static Versioned<LedgerMetadata> read(ZooKeeper zooKeeper, long ledgerId)
             throws KeeperException, InterruptedException, IOException, BKException {
         zooKeeper.sync(ROOT);
-        if (zooKeeper.exists(recordPath(ledgerId), false) == null) {
-            awaitQuorum(zooKeeper);
-        }
+        Stat stat = new Stat();
+        byte[] record;
         try {
-            Stat stat = new Stat();
-            byte[] record = zooKeeper.getData(recordPath(ledgerId), false, stat);
-            return new Versioned<>(LedgerRecords.decode(ledgerId, record), new LongVersion(stat.getVersion()));
+            record = zooKeeper.getData(recordPath(ledgerId), false, stat);
         } catch (KeeperException.NoNodeException _) {
-            throw new BKException.BKNoSuchLedgerExistsOnMetadataServerException();
+            awaitQuorum(zooKeeper);
+            try {
+                record = zooKeeper.getData(recordPath(ledgerId), false, stat);
+            } catch (KeeperException.NoNodeException _) {
+                throw new BKException.BKNoSuchLedgerExistsOnMetadataServerException();
+            }
         }
+        return new Versioned<>(LedgerRecords.decode(ledgerId, record), new LongVersion(stat.getVersion()));
     }
 
     private static Index list(ZooKeeper zooKeeper, int node) throws KeeperException, InterruptedException {

@@ -1,8 +1,13 @@
 package dev.windlass.cluster.ledgers;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** Ledgers on which some work must be done, and tried again until it succeeds or the ledger is deleted. */
@@ -10,8 +15,11 @@ final class DueLedgers {
     /** While other nodes are down most work fails, and trying all of it in each round would flood ZooKeeper. */
     private static final int MAX_FAILURES_PER_ROUND = 8;
 
+    /** Most of the work on a small ledger is waiting for other nodes. */
+    private static final int WORKERS = 8;
+
     private final SequencedSet<Long> waiting = new LinkedHashSet<>();
-    private boolean working;
+    private int working;
 
     interface Work {
         void on(long ledgerId) throws IOException, InterruptedException;
@@ -23,31 +31,22 @@ final class DueLedgers {
     }
 
     synchronized boolean isEmpty() {
-        return waiting.isEmpty() && !working;
+        return waiting.isEmpty() && working == 0;
     }
 
     /** Tries each waiting ledger at most once, and throws the last failure. Those that fail go to the back. */
     void workOff(Work work, BooleanSupplier stop) throws IOException, InterruptedException {
-        IOException lastFailure = null;
-        int failures = 0;
-        for (int left = size(); left > 0 && failures < MAX_FAILURES_PER_ROUND && !stop.getAsBoolean(); left--) {
-            long ledgerId = take();
-            boolean done = false;
-            try {
-                work.on(ledgerId);
-                done = true;
-            } catch (IOException e) {
-                done = Futures.isDeletedLedger(e);
-                if (!done) {
-                    failures++;
-                    lastFailure = new IOException("ledger " + ledgerId + ": " + e.getMessage(), e);
-                }
-            } finally {
-                finish(ledgerId, done);
-            }
+        Round round = new Round(work, stop, size());
+        List<Thread> workers = new ArrayList<>();
+        for (int left = Math.min(WORKERS, size()); left > 0; left--) {
+            workers.add(Thread.ofPlatform().name("ledger-work").daemon().start(round::work));
         }
-        if (lastFailure != null) {
-            throw lastFailure;
+        for (Thread worker : workers) {
+            worker.join();
+        }
+        IOException last = round.failures.peekLast();
+        if (last != null) {
+            throw last;
         }
     }
 
@@ -56,14 +55,45 @@ final class DueLedgers {
     }
 
     private synchronized long take() {
-        working = true;
+        working++;
         return waiting.removeFirst();
     }
 
     private synchronized void finish(long ledgerId, boolean done) {
-        working = false;
+        working--;
         if (!done) {
             waiting.add(ledgerId);
+        }
+    }
+
+    private final class Round {
+        private final Deque<IOException> failures = new ConcurrentLinkedDeque<>();
+        private final Work work;
+        private final BooleanSupplier stop;
+        private final AtomicInteger left;
+
+        Round(Work work, BooleanSupplier stop, int ledgers) {
+            this.work = work;
+            this.stop = stop;
+            this.left = new AtomicInteger(ledgers);
+        }
+
+        void work() {
+            while (failures.size() < MAX_FAILURES_PER_ROUND && !stop.getAsBoolean() && left.getAndDecrement() > 0) {
+                long ledgerId = take();
+                boolean done = false;
+                try {
+                    work.on(ledgerId);
+                    done = true;
+                } catch (IOException | InterruptedException | RuntimeException e) {
+                    done = Futures.isDeletedLedger(e);
+                    if (!done) {
+                        failures.add(new IOException("ledger " + ledgerId + ": " + e.getMessage(), e));
+                    }
+                } finally {
+                    finish(ledgerId, done);
+                }
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -20,6 +21,12 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 
 /** A bookie that trusts its disk neither to remember which ledgers are sealed nor to return what it was given. */
 final class GuardedBookie extends BookieImpl {
+    private static final double CHECKED_BYTES_PER_CORE_SECOND = 128 << 20;
+    /** Finding an entry takes about as long as reading this many bytes. */
+    private static final int LOOKUP_COST_BYTES = 4 << 10;
+
+    private final RateLimiter checkPace = RateLimiter.create(
+            CHECKED_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors());
     private final Catalog catalog;
     private final DiskSpace space;
     private final LongConsumer onDamage;
@@ -100,9 +107,13 @@ final class GuardedBookie extends BookieImpl {
         }
     }
 
+    /** It may sleep, so that checking all of a node's data leaves most of its CPU to the engine. */
     boolean holdsIntact(long ledgerId, long entryId) {
         try {
-            readIntact(ledgerId, entryId).release();
+            ByteBuf entry = readIntact(ledgerId, entryId);
+            int bytes = entry.readableBytes();
+            entry.release();
+            checkPace.acquire(bytes + LOOKUP_COST_BYTES);
             return true;
         } catch (IOException | BookieException _) {
             return false;

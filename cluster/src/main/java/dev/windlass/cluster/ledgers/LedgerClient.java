@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerEntries;
@@ -23,6 +24,9 @@ import org.apache.bookkeeper.versioning.Versioned;
 final class LedgerClient implements AutoCloseable {
     private static final int BATCH_ENTRIES = 4_096;
     private static final int BATCH_BYTES = 3 << 20;
+
+    /** Bounds the memory that copying takes. */
+    private final Semaphore batchesInFlight = new Semaphore(3);
 
     private final Peers peers;
     private final Catalog catalog;
@@ -95,10 +99,16 @@ final class LedgerClient implements AutoCloseable {
         ReadHandle ledger = Futures.await(open(ledgerId));
         long next = first;
         while (next < end) {
-            List<Entry> batch = Futures.await(readSome(ledger, next, end));
-            Futures.await(CompletableFuture.allOf(
-                    batch.stream().map(entry -> store(toNode, ledgerId, entry)).toArray(CompletableFuture<?>[]::new)));
-            next += batch.size();
+            batchesInFlight.acquire();
+            try {
+                List<Entry> batch = Futures.await(readSome(ledger, next, end));
+                Futures.await(CompletableFuture.allOf(batch.stream()
+                        .map(entry -> store(toNode, ledgerId, entry))
+                        .toArray(CompletableFuture<?>[]::new)));
+                next += batch.size();
+            } finally {
+                batchesInFlight.release();
+            }
         }
     }
 

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** One run of this node's bookie, from opening its files until it is closed or fails. */
 final class LocalBookie implements AutoCloseable {
     private static final ByteBufAllocator ALLOCATOR = new BoundedAllocator();
-    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
 
     private final CheckedStorage storage = new CheckedStorage();
     private long lastCollectionNanos = System.nanoTime();
@@ -68,11 +67,11 @@ final class LocalBookie implements AutoCloseable {
     }
 
     /**
-     * Starts to free the space of deleted ledgers, unless that was done just now. BookKeeper's own timer would not do:
+     * Starts to free the space of deleted ledgers, unless that was done within the interval. BookKeeper's own timer would not do:
      * it waits one interval longer for each bookie that this process has ever started.
      */
-    void collectGarbage() {
-        if (System.nanoTime() - lastCollectionNanos >= COLLECTION_INTERVAL.toNanos()) {
+    void collectGarbage(Duration interval) {
+        if (System.nanoTime() - lastCollectionNanos >= interval.toNanos()) {
             lastCollectionNanos = System.nanoTime();
             storage.forceGC();
         }

@@ -19,6 +19,7 @@ import org.apache.bookkeeper.net.BookieId;
 /** What this node believes about the bookies of the cluster, and so where new copies should go. */
 final class Peers {
     private static final int COPIES = 3;
+    private static final int NODES_AT_FULL_PACE = 100;
     private static final String BOOKIE_PREFIX = "node-";
 
     /** A bookie that has just failed is no candidate at all, so that a writer with nowhere to go fails at once. */
@@ -63,6 +64,11 @@ final class Peers {
 
     int copies() {
         return Math.min(COPIES, config.nodes().size());
+    }
+
+    /** Stretches the interval of a chore that asks the voters, so that their idle load stops growing at 100 nodes. */
+    Duration spaced(Duration inSmallCluster) {
+        return inSmallCluster.multipliedBy(Math.max(1, config.nodes().size() / NODES_AT_FULL_PACE));
     }
 
     synchronized void avoid(Set<Integer> nodes) {

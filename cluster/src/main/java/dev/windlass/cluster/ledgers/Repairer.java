@@ -26,10 +26,13 @@ import org.slf4j.LoggerFactory;
 final class Repairer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(5);
     private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
     private final int self;
+    private final Duration pollInterval;
+    private final Duration scrubInterval;
     private final Catalog catalog;
     private final LedgerClient client;
     private final Relocator relocator;
@@ -43,7 +46,7 @@ final class Repairer implements AutoCloseable {
 
     private final Queue<Long> scrubQueue = new ArrayDeque<>();
     private Catalog.Index index = Catalog.Index.UNREAD;
-    private long nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
+    private long nextScrubNanos;
     private long quietSinceNanos = System.nanoTime();
     private volatile boolean upToDate;
     private @Nullable Thread thread;
@@ -54,6 +57,9 @@ final class Repairer implements AutoCloseable {
 
     Repairer(Peers peers, Catalog catalog, LedgerClient client, Set<Long> heldAtStart) {
         this.self = peers.self();
+        pollInterval = peers.spaced(POLL_INTERVAL);
+        scrubInterval = peers.spaced(SCRUB_INTERVAL);
+        nextScrubNanos = System.nanoTime() + scrubInterval.toNanos();
         this.catalog = catalog;
         this.client = client;
         relocator = new Relocator(peers, catalog, client);
@@ -95,7 +101,7 @@ final class Repairer implements AutoCloseable {
         try {
             do {
                 round(chores);
-            } while (!closed.await(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+            } while (!closed.await((isComplete() ? pollInterval : RETRY_INTERVAL).toMillis(), TimeUnit.MILLISECONDS));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -151,7 +157,7 @@ final class Repairer implements AutoCloseable {
         if (System.nanoTime() - nextScrubNanos < 0) {
             return;
         }
-        nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
+        nextScrubNanos = System.nanoTime() + scrubInterval.toNanos();
         if (scrubQueue.isEmpty()) {
             scrubQueue.addAll(index.ledgers());
         }

@@ -29,22 +29,26 @@ final class EmbeddedServer extends QuorumPeer {
     /** After an election, every node of a large cluster connects at once. */
     private static final int CONNECTION_BACKLOG = 4_096;
 
-    private final LeaderPace pace = new LeaderPace();
+    private final Patience patience;
+    private final LeaderPace pace;
     private final History history;
     private final HistoryWriter writer;
     private final Replica database;
     private boolean abstaining;
+    private long leaderlessSinceMillis = Time.currentElapsedTime();
 
-    private EmbeddedServer(History history) throws IOException {
+    private EmbeddedServer(Patience patience, History history) throws IOException {
+        this.patience = patience;
+        this.pace = new LeaderPace(patience);
         this.history = history;
         this.writer = new HistoryWriter(history);
         this.database = new Replica(writer);
     }
 
     static EmbeddedServer start(NodeConfig config, History history) throws IOException {
-        EmbeddedServer server = new EmbeddedServer(history);
+        EmbeddedServer server = new EmbeddedServer(Patience.of(config), history);
         InetSocketAddress clientAddress = config.listenAddress(Port.ZOOKEEPER_CLIENT);
-        ZooKeeperSettings.applyTo(server);
+        ZooKeeperSettings.applyTo(server, server.patience);
         server.setDaemon(true);
         server.setMyid(config.id());
         server.setElectionType(FAST_LEADER_ELECTION);
@@ -89,6 +93,21 @@ final class EmbeddedServer extends QuorumPeer {
         }
     }
 
+    /** Logs one line for each change of leader, in place of ZooKeeper's stack traces. */
+    @Override
+    public void setZabState(ZabState state) {
+        if (getZabState() == ZabState.BROADCAST) {
+            leaderlessSinceMillis = Time.currentElapsedTime();
+        } else if (state == ZabState.BROADCAST) {
+            LOG.info(
+                    "Node {} leads the voters in epoch {}. This voter was without a leader for {} ms",
+                    getLeaderId(),
+                    getCurrentEpoch(),
+                    Time.currentElapsedTime() - leaderlessSinceMillis);
+        }
+        super.setZabState(state);
+    }
+
     /** The epochs come from the history. ZooKeeper's own files for them have no checksum, and cost a sync each. */
     @Override
     public long getAcceptedEpoch() {
@@ -107,7 +126,7 @@ final class EmbeddedServer extends QuorumPeer {
 
     @Override
     public void setCurrentEpoch(long epoch) throws IOException {
-        writer.joinEpoch(epoch, database);
+        writer.joinEpoch(database.joinEpoch(epoch));
     }
 
     /**
@@ -124,6 +143,7 @@ final class EmbeddedServer extends QuorumPeer {
                 interrupt();
             }
         }
+        setInitLimit(ZooKeeperSettings.joinTicks(patience, database.getNodeCount()));
         return super.makeLEStrategy();
     }
 

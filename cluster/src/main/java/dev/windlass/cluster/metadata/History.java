@@ -107,7 +107,7 @@ final class History {
     /** Makes an image the whole history, ready for ZooKeeper to start on. */
     void restart(Image image, long epoch) throws IOException {
         promise(epoch);
-        Path snapshot = writeSnapshot(image, () -> {});
+        Path snapshot = writeSnapshot(Snapshot.of(image.tree(), image.sessions()));
         for (Path file : DurableFiles.list(directory)) {
             if (!file.equals(snapshot)) {
                 DurableFiles.deleteTree(file);
@@ -125,17 +125,13 @@ final class History {
         }
     }
 
-    /**
-     * Saves an image unless a later one has been saved, and deletes what it makes needless.
-     *
-     * @param check may refuse the image once it has been copied
-     */
-    void saveSnapshot(Image image, HistoryWriter.Step check) throws IOException {
+    /** Saves a snapshot unless a later one has been saved, and deletes what it makes needless. */
+    void saveSnapshot(Snapshot state) throws IOException {
         synchronized (snapshotLock) {
-            if (image.position() <= snapshotPosition) {
+            if (state.position() <= snapshotPosition) {
                 return;
             }
-            Path snapshot = writeSnapshot(image, check);
+            Path snapshot = writeSnapshot(state);
             advanceTo(snapshotPosition);
             List<Path> parts = parts();
             File[] files = parts.stream().map(Path::toFile).toArray(File[]::new);
@@ -162,14 +158,13 @@ final class History {
         }
     }
 
-    private Path writeSnapshot(Image image, HistoryWriter.Step check) throws IOException {
+    private Path writeSnapshot(Snapshot state) throws IOException {
         Path draft = directory.resolve("draft-" + SNAPSHOT);
-        long written = image.write(draft);
-        check.run();
-        Path snapshot = directory.resolve(Util.makeSnapshotName(written));
+        state.write(draft);
+        Path snapshot = directory.resolve(Util.makeSnapshotName(state.position()));
         DurableFiles.sync(draft);
         DurableFiles.rename(draft, snapshot);
-        snapshotPosition = written;
+        snapshotPosition = state.position();
         return snapshot;
     }
 }

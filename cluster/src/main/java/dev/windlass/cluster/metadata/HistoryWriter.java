@@ -11,7 +11,6 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
-import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * Takes all that one run of a ZooKeeper server writes, and keeps the {@link History} to its laws: every epoch begins
@@ -39,12 +38,10 @@ final class HistoryWriter extends FileTxnSnapLog {
     }
 
     /** Saves the state with which this voter joins an epoch, which ends whatever it had logged in earlier ones. */
-    void joinEpoch(long epoch, Replica database) throws IOException {
-        database.setlastProcessedZxid(ZxidUtils.makeZxid(epoch, 0));
+    void joinEpoch(Snapshot state) throws IOException {
         guarded(() -> {
             beginLog();
-            history.saveSnapshot(
-                    new Image(database.getDataTree(), database.getSessionWithTimeOuts()), this::checkWorking);
+            history.saveSnapshot(state);
         });
     }
 
@@ -89,7 +86,8 @@ final class HistoryWriter extends FileTxnSnapLog {
         if (snapshotDue && !sync && tree.lastProcessedZxid >= history.snapshotPosition()) {
             snapshotDue = false;
             try {
-                guarded(() -> history.saveSnapshot(new Image(tree, sessions), this::checkWorking));
+                Snapshot state = Snapshot.of(tree, sessions);
+                guarded(() -> history.saveSnapshot(state));
             } catch (IOException e) {
                 // ZooKeeper would answer the checked exception by ending the process, even for a full disk.
                 throw new UncheckedIOException(e);

@@ -40,14 +40,6 @@ record Image(DataTree tree, Map<Long, Integer> sessions) {
         return tree.lastProcessedZxid;
     }
 
-    /** Writes this image as a snapshot file, without syncing it, and returns the position that the file holds. */
-    long write(Path file) throws IOException {
-        synchronized (tree) {
-            new FileSnap(file.toFile().getParentFile()).serialize(tree, sessions, file.toFile(), false);
-            return position();
-        }
-    }
-
     private static Image readSnapshot(File directory) {
         DataTree tree = new DataTree();
         Map<Long, Integer> sessions = new ConcurrentHashMap<>();

@@ -16,11 +16,16 @@ final class LeaderPace {
     /** If all voters are slow, elections only make it worse, so a voter does not often give way. */
     private static final Duration REST = Duration.ofMinutes(1);
 
+    private final Patience patience;
     private boolean timing;
     private long timedPosition;
     private long timedSinceMillis;
     private long debtMillis;
     private long restEndMillis = Long.MIN_VALUE;
+
+    LeaderPace(Patience patience) {
+        this.patience = patience;
+    }
 
     /** Takes one look at a leader's progress, and tells whether it should step down. Call it every 100 ms or so. */
     boolean isTooSlow(long nowMillis, long proposed, long committed) {
@@ -29,14 +34,16 @@ final class LeaderPace {
         }
         long tookMillis = timing ? nowMillis - timedSinceMillis : 0;
         debtMillis = Math.clamp(
-                debtMillis + (tookMillis > SLOW.toMillis() ? tookMillis : -tookMillis), 0, MAX_DEBT.toMillis());
+                debtMillis + (tookMillis > patience.millis(SLOW) ? tookMillis : -tookMillis),
+                0,
+                patience.millis(MAX_DEBT));
         timing = true;
         timedPosition = proposed;
         timedSinceMillis = nowMillis;
-        if (debtMillis < MAX_DEBT.toMillis() || nowMillis < restEndMillis) {
+        if (debtMillis < patience.millis(MAX_DEBT) || nowMillis < restEndMillis) {
             return false;
         }
-        restEndMillis = nowMillis + REST.toMillis();
+        restEndMillis = nowMillis + patience.millis(REST);
         return true;
     }
 

@@ -1,12 +1,6 @@
 package dev.windlass.cluster.metadata;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.ref.WeakReference;
-import java.util.Arrays;
-import org.apache.jute.BinaryInputArchive;
-import org.apache.jute.BinaryOutputArchive;
 import org.apache.jute.InputArchive;
 import org.apache.jute.OutputArchive;
 import org.apache.jute.Record;
@@ -15,7 +9,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.util.SerializeUtils;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +22,9 @@ import org.jspecify.annotations.Nullable;
  * and no write is repeated. So a digest that differs from the leader's is a real fault, and it stops the voter.
  */
 final class Replica extends ZKDatabase {
-    /** ZooKeeper reads no buffer of over a megabyte. */
-    private static final int PIECE_BYTES = 512 << 10;
-
     private final HistoryWriter writer;
-    /** After an election, all followers ask for the same copy. */
-    private WeakReference<Copy> lastCopy = new WeakReference<>(null);
+    /** Serves a whole election, and is dropped at the next write. */
+    private @Nullable Snapshot lastSnapshot;
 
     Replica(HistoryWriter writer) {
         super(writer);
@@ -50,6 +41,7 @@ final class Replica extends ZKDatabase {
                 unknown.err = Code.CONNECTIONLOSS.intValue();
                 return unknown;
             }
+            lastSnapshot = null;
             ProcessTxnResult result = tree.processTxn(header, txn);
             if (digest != null) {
                 checkDigest(tree, digest.getTreeDigest());
@@ -61,35 +53,35 @@ final class Replica extends ZKDatabase {
     /** Sends the state to a follower. Writes wait while it is copied, but not while it is sent. */
     @Override
     public void serializeSnapshot(OutputArchive out) throws IOException {
-        Copy copy = copy();
-        out.writeLong(copy.position, "position");
-        out.writeLong(copy.digest, "digest");
-        out.writeInt(copy.bytes.length, "length");
-        for (int from = 0; from < copy.bytes.length; from += PIECE_BYTES) {
-            int to = Math.min(copy.bytes.length, from + PIECE_BYTES);
-            out.writeBuffer(Arrays.copyOfRange(copy.bytes, from, to), "piece");
+        snapshot().send(out);
+    }
+
+    /** After an election most followers have the leader's state already, and need not decode it. */
+    @Override
+    public void deserializeSnapshot(InputArchive in) throws IOException {
+        Snapshot received = Snapshot.receive(in);
+        synchronized (this) {
+            if (!isInitialized() || getDataTreeLastProcessedZxid() != received.changedAt()) {
+                super.deserializeSnapshot(received.open());
+            }
+            setlastProcessedZxid(received.position());
+            checkDigest(getDataTree(), received.digest());
+            lastSnapshot = received;
         }
     }
 
-    @Override
-    public void deserializeSnapshot(InputArchive in) throws IOException {
-        long position = in.readLong("position");
-        long digest = in.readLong("digest");
-        int length = in.readInt("length");
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        while (bytes.size() < length) {
-            bytes.writeBytes(in.readBuffer("piece"));
-        }
-        synchronized (this) {
-            super.deserializeSnapshot(BinaryInputArchive.getArchive(new ByteArrayInputStream(bytes.toByteArray())));
-            setlastProcessedZxid(position);
-            checkDigest(getDataTree(), digest);
-        }
+    /** Moves to the start of an epoch, unless it has writes of that epoch already, and returns the state. */
+    synchronized Snapshot joinEpoch(long epoch) throws IOException {
+        Snapshot before = snapshot();
+        setlastProcessedZxid(ZxidUtils.makeZxid(epoch, 0));
+        lastSnapshot = before.movedTo(getDataTreeLastProcessedZxid());
+        return lastSnapshot;
     }
 
     /** Replacing the tree waits for whoever is using the old one. */
     @Override
     public synchronized void clear() {
+        lastSnapshot = null;
         super.clear();
     }
 
@@ -107,22 +99,15 @@ final class Replica extends ZKDatabase {
         // Followers are always sent the whole state, so the last 500 writes need not be held in memory.
     }
 
-    private synchronized Copy copy() throws IOException {
-        DataTree tree = getDataTree();
-        synchronized (tree) {
-            writer.checkWorking();
-            if (!isInitialized()) {
-                throw new IOException("This voter no longer leads");
-            }
-            Copy copy = lastCopy.get();
-            if (copy == null || copy.position != tree.lastProcessedZxid) {
-                ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-                SerializeUtils.serializeSnapshot(tree, BinaryOutputArchive.getArchive(bytes), getSessionWithTimeOuts());
-                copy = new Copy(tree.lastProcessedZxid, tree.getTreeDigest(), bytes.toByteArray());
-                lastCopy = new WeakReference<>(copy);
-            }
-            return copy;
+    private synchronized Snapshot snapshot() throws IOException {
+        writer.checkWorking();
+        if (!isInitialized()) {
+            throw new IOException("This voter has dropped its state");
         }
+        if (lastSnapshot == null || lastSnapshot.position() != getDataTreeLastProcessedZxid()) {
+            lastSnapshot = Snapshot.of(getDataTree(), getSessionWithTimeOuts());
+        }
+        return lastSnapshot;
     }
 
     /** Failing the writer keeps a wrong tree off the disk, and the exception keeps it from answering the write. */
@@ -134,7 +119,4 @@ final class Replica extends ZKDatabase {
             throw mismatch;
         }
     }
-
-    @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
-    private record Copy(long position, long digest, byte[] bytes) {}
 }

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import java.time.Duration;
 import java.util.Map;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 
@@ -7,9 +8,11 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 final class ZooKeeperSettings {
     private static final int TICK_MILLIS = 250;
     /** How long a leader may be silent before its followers elect another. */
-    private static final int SILENCE_MILLIS = 1_500;
+    private static final Duration SILENCE = Duration.ofMillis(1_500);
     /** How long a new leader and its followers may take to exchange and save the state. */
-    private static final int JOIN_MILLIS = 5_000;
+    private static final Duration JOIN = Duration.ofSeconds(5);
+    /** A large state is given longer, or no election could ever end. This is a tenth of one core's pace. */
+    private static final int ZNODES_PER_JOIN_TICK = 2_500;
 
     private static final int CONNECT_MILLIS = 1_000;
     private static final int MAX_SESSION_MILLIS = 60_000;
@@ -35,12 +38,18 @@ final class ZooKeeperSettings {
         PROPERTIES.forEach(System::setProperty);
     }
 
-    static void applyTo(QuorumPeer peer) {
+    static void applyTo(QuorumPeer peer, Patience patience) {
         peer.setTickTime(TICK_MILLIS);
-        peer.setSyncLimit(SILENCE_MILLIS / TICK_MILLIS);
-        peer.setInitLimit(JOIN_MILLIS / TICK_MILLIS);
+        peer.setSyncLimit((int) (patience.millis(SILENCE) / TICK_MILLIS));
+        peer.setInitLimit(joinTicks(patience, 0));
         peer.setConnectToLearnerMasterLimit(CONNECT_MILLIS / TICK_MILLIS);
         peer.setMinSessionTimeout(2 * TICK_MILLIS);
         peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
+        // Otherwise opening and closing a session are writes, and an election is followed by thousands of them.
+        peer.enableLocalSessions(true);
+    }
+
+    static int joinTicks(Patience patience, int znodes) {
+        return (int) (patience.millis(JOIN) / TICK_MILLIS) + znodes / ZNODES_PER_JOIN_TICK;
     }
 }

@@ -26,7 +26,7 @@ class LeaderPaceTest {
 
     /** Watches a leader that proposes a write every millisecond, for 100 s. */
     private static List<Long> secondsOfSteppingDown(long commitMillis, LongUnaryOperator millisToNextLook) {
-        LeaderPace pace = new LeaderPace();
+        LeaderPace pace = new LeaderPace(new Patience(1));
         List<Long> seconds = new ArrayList<>();
         for (long now = 0; now < 100_000; now += millisToNextLook.applyAsLong(now)) {
             if (pace.isTooSlow(now, now, now - commitMillis)) {
