@@ -25,6 +25,11 @@
     </dependency>
     <dependency>
       <groupId>dev.windlass</groupId>
+      <artifactId>windlass-examples</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.windlass</groupId>
       <artifactId>windlass-client</artifactId>
       <version>${project.version}</version>
     </dependency>

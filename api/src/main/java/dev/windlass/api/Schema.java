@@ -44,6 +44,10 @@ public final class Schema<T> implements Format<T> {
         return columns;
     }
 
+    public boolean isRecord() {
+        return type.isRecord();
+    }
+
     /** Tells whether a value has bytes as well as fields. */
     public boolean hasText() {
         return hasText;

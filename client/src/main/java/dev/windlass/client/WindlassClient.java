@@ -72,6 +72,11 @@ public final class WindlassClient implements AutoCloseable {
         return new LinkWriter(this::send, onRejection);
     }
 
+    /** Returns the calls that feed, read and cancel any job. */
+    public JobClient job() {
+        return new JobClient(transport);
+    }
+
     /** Closes every window that ends at or before a time. This needs the manual clock, and never moves it back. */
     public void advanceWatermark(long time) {
         transport.json(Call.postJson("/v1/watermark", Map.of("time", time)), Object.class);

@@ -11,9 +11,11 @@ import dev.windlass.server.node.NodeCommand;
 import dev.windlass.server.node.Retention;
 import dev.windlass.server.remote.ClockCommands;
 import dev.windlass.server.remote.IngestCommand;
+import dev.windlass.server.remote.JobCommands;
 import dev.windlass.server.remote.KafkaCommand;
 import dev.windlass.server.remote.ReadCommands;
 import dev.windlass.server.remote.StatusCommand;
+import dev.windlass.server.run.RunCommand;
 import dev.windlass.server.text.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -43,6 +45,7 @@ import picocli.CommandLine.TypeConversionException;
             ClusterCommand.class,
             NodeCommand.class,
             ComponentsCommand.class,
+            RunCommand.class,
             IngestCommand.class,
             KafkaCommand.class,
             StatusCommand.class,
@@ -56,6 +59,8 @@ import picocli.CommandLine.TypeConversionException;
             ReadCommands.Links.class,
             ClockCommands.Watermark.class,
             ClockCommands.GoLive.class,
+            JobCommands.Cancel.class,
+            JobCommands.Resume.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

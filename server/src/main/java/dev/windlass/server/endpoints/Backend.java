@@ -1,5 +1,6 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.api.JobPlan;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.read.ComponentsReader;
@@ -12,6 +13,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.text.Numbers;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,13 +26,15 @@ public final class Backend {
 
     private final NodeConfig node;
     private final EngineSettings settings;
-    private final ComponentsJob job;
+    private final JobSpec job;
+    private final JobPlan plan;
     private volatile @Nullable Engine engine;
 
-    public Backend(NodeConfig node, EngineSettings settings, ComponentsJob job) {
+    public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
         this.node = node;
         this.settings = settings;
         this.job = job;
+        this.plan = plan;
     }
 
     /** Ends the start-up, during which all calls but the status get a 503. */
@@ -46,8 +50,19 @@ public final class Backend {
         return settings;
     }
 
-    ComponentsJob job() {
+    JobSpec job() {
         return job;
+    }
+
+    JobPlan plan() {
+        return plan;
+    }
+
+    /** Refuses a call about links or components on a cluster that runs another job. */
+    ComponentsJob requireComponents() {
+        return job.components()
+                .orElseThrow(() -> new Problem(
+                        501, "This cluster's job, " + job.name() + ", takes /v1/records and is read at /v1/stores"));
     }
 
     Engine engine() {
@@ -89,13 +104,13 @@ public final class Backend {
     }
 
     ComponentsReader reader(long window) {
-        return job.reader(engine().open(window));
+        return requireComponents().reader(engine().open(window));
     }
 
     RingReader ringReader(long window) {
         if (reader(window) instanceof RingReader rings) {
             return rings;
         }
-        throw new Problem(501, "This cluster's job, " + job.jobName() + ", keeps only labels and sizes");
+        throw new Problem(501, "This cluster's job, " + job.name() + ", keeps only labels and sizes");
     }
 }

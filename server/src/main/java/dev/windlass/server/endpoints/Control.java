@@ -54,7 +54,7 @@ record Control(Backend backend) {
                 settings.grace().toMillis(),
                 settings.futureWindows(),
                 cluster.clock() == ClockMode.MANUAL,
-                backend.job().jobName(),
+                backend.job().name(),
                 cluster.coordinator(),
                 cluster.epoch(),
                 backend.node().id(),

@@ -47,6 +47,7 @@ record Exports(Backend backend) {
     }
 
     void links(Call call, Reply reply) {
+        backend.requireComponents();
         long window = windowInPath(call);
         CsvWriter csv = new CsvWriter(csvOf(window, reply));
         csv.row("src", "dst", "time", "kind");
@@ -70,7 +71,7 @@ record Exports(Backend backend) {
         csv.account(end.key(links, row), links.bytes(), end.textOffset(links, row), end.textLength(links, row));
     }
 
-    private static OutputStream csvOf(long window, Reply reply) {
+    static OutputStream csvOf(long window, Reply reply) {
         reply.header("Windlass-Window", Long.toString(window));
         return reply.stream("text/csv; charset=utf-8");
     }

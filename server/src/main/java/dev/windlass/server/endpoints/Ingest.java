@@ -8,12 +8,14 @@ import dev.windlass.engine.Verdict;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.jobs.InputColumns;
 import dev.windlass.server.links.Batch;
 import dev.windlass.server.links.Encoding;
+import dev.windlass.server.links.RecordBodies;
 import dev.windlass.server.text.Times;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -26,16 +28,29 @@ record Ingest(Backend backend) {
     private static final byte[] NO_NOTE = {};
 
     void links(Call call, Reply reply) {
-        Encoding encoding =
-                call.header("Content-Type", type -> type).flatMap(Encoding::of).orElseThrow(Ingest::unknownEncoding);
+        backend.requireComponents();
+        Encoding encoding = encodingOf(call, List.of(Encoding.values()));
+        submit(call, reply, encoding, encoding.memoryFactor(), encoding::decode);
+    }
+
+    void records(Call call, Reply reply) {
+        if (backend.job().components().isPresent()) {
+            throw new Problem(501, "This cluster keeps components, and takes links at /v1/links");
+        }
+        Encoding encoding = encodingOf(call, List.of(Encoding.CSV, Encoding.JSON_LINES));
+        RecordBodies bodies = new RecordBodies(new InputColumns(backend.plan()));
+        submit(call, reply, encoding, RecordBodies.MEMORY_FACTOR, body -> bodies.decode(encoding, body));
+    }
+
+    private void submit(Call call, Reply reply, Encoding encoding, int memoryFactor, Function<byte[], Batch> decoder) {
         String key = call.header(KEY_HEADER, Ingest::checkKey)
                 .orElseGet(() -> UUID.randomUUID().toString());
         long until = call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE);
         Engine engine = backend.engine();
 
-        byte[] body = call.body(encoding.memoryFactor());
+        byte[] body = call.body(memoryFactor);
         long fingerprint = encoding.fingerprint(body);
-        Batch batch = Problem.onBadInput(() -> encoding.decode(body));
+        Batch batch = Problem.onBadInput(() -> decoder.apply(body));
         if (batch.rows().encodedBytes() > Submission.MAX_BYTES) {
             throw new Problem(413, "The body holds too many links for one batch: send its " + batch.size() + " in two");
         }
@@ -89,9 +104,11 @@ record Ingest(Backend backend) {
         return key;
     }
 
-    private static Problem unknownEncoding() {
-        List<String> types =
-                Arrays.stream(Encoding.values()).map(Encoding::mediaType).toList();
-        return new Problem(415, "The Content-Type must be one of " + String.join(", ", types));
+    private static Encoding encodingOf(Call call, List<Encoding> allowed) {
+        List<String> types = allowed.stream().map(Encoding::mediaType).toList();
+        return call.header("Content-Type", type -> type)
+                .flatMap(Encoding::of)
+                .filter(allowed::contains)
+                .orElseThrow(() -> new Problem(415, "The Content-Type must be one of " + String.join(", ", types)));
     }
 }

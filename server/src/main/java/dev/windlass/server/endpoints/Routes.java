@@ -35,11 +35,18 @@ public final class Routes {
         Windows windows = new Windows(backend);
         Accounts accounts = new Accounts(backend);
         Rings rings = new Rings(backend);
+        Jobs jobs = new Jobs(backend);
         Exports export = new Exports(backend);
         return List.of(
                 get("/", reads, Pages::console),
                 get("/console/{file}", reads, Pages::consoleFile),
                 post("/v1/links", writes, new Ingest(backend)::links),
+                post("/v1/records", writes, new Ingest(backend)::records),
+                get("/v1/job", controls, jobs::describe),
+                post("/v1/job/cancel", controls, jobs::cancel),
+                post("/v1/job/resume", controls, jobs::resume),
+                get("/v1/stores/{store}", exports, jobs::export),
+                get("/v1/stores/{store}/entry", reads, jobs::entry),
                 post("/v1/watermark", controls, control::watermark),
                 post("/v1/clock", controls, control::clock),
                 get("/v1/status", controls, control::status),

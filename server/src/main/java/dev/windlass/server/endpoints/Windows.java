@@ -40,14 +40,14 @@ record Windows(Backend backend) {
 
     Description describe(long window, Duration wait) {
         WindowSummary summary = backend.engine().summary(window, wait);
-        ComponentsReader reader = backend.reader(window);
+        Optional<ComponentsReader> reader = backend.job().components().map(_ -> backend.reader(window));
         return new Description(
                 window,
                 summary.start(),
                 summary.end(),
                 summary.records(),
-                reader.accounts(),
-                reader.components(),
+                reader.map(ComponentsReader::accounts).orElse(0L),
+                reader.map(ComponentsReader::components).orElse(0L),
                 summary.supersteps(),
                 summary.dueAt(),
                 summary.closedAt(),

@@ -40,18 +40,37 @@ public final class LinkFile {
         if (window.toMillis() < 1) {
             throw new CommandFailure("a window lasts at least 1ms");
         }
-        String name = file.equals(TextInput.STANDARD_INPUT) ? "standard input" : file;
         SortedLinks sorted = new SortedLinks(window.toMillis(), SortedLinks.RUN_BYTES);
-        try (TextInput input = TextInput.open(file, options.encoding)) {
-            Layout layout = Layout.detect(input.start(), options);
-            LinkReader reader = new LinkReader(layout, options, needs, tally);
-            tally.say("Reading " + name + ": " + reader.describe());
-            copy(layout.rows(input.reader(), options), reader, sorted, input, tally);
+        try {
+            scan(file, options, (input, layout) -> {
+                LinkReader reader = new LinkReader(layout, options, needs, tally);
+                tally.say("Reading " + nameOf(file) + ": " + reader.describe());
+                copy(layout.rows(input.reader(), options), reader, sorted, input, tally);
+            });
             return sorted;
-        } catch (CommandFailure | IOException | UncheckedIOException e) {
+        } catch (CommandFailure e) {
             sorted.close();
-            throw new CommandFailure(explain(name, e), e);
+            throw e;
         }
+    }
+
+    /** Reads an open file whose layout is known. */
+    @FunctionalInterface
+    interface Scanner {
+        void scan(TextInput input, Layout layout) throws IOException;
+    }
+
+    /** Opens a file for a scanner, and turns any trouble into a failure that names the file. */
+    static void scan(String file, FileOptions options, Scanner scanner) {
+        try (TextInput input = TextInput.open(file, options.encoding)) {
+            scanner.scan(input, Layout.detect(input.start(), options));
+        } catch (CommandFailure | IOException | UncheckedIOException e) {
+            throw new CommandFailure(explain(nameOf(file), e), e);
+        }
+    }
+
+    private static String nameOf(String file) {
+        return file.equals(TextInput.STANDARD_INPUT) ? "standard input" : file;
     }
 
     private static void copy(RowSource rows, LinkReader reader, SortedLinks sorted, TextInput input, Tally tally)

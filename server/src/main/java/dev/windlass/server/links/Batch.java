@@ -1,7 +1,6 @@
 package dev.windlass.server.links;
 
 import dev.windlass.api.Rows;
-import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,12 +16,14 @@ public final class Batch {
     /** A link that is not valid. Its index counts all links of the request, from 0. */
     public record Invalid(int index, String detail) {}
 
-    private final Rows rows = new Rows(LinkRows.WIDTH);
+    private final Rows rows;
     private final List<Invalid> invalid = new ArrayList<>();
 
-    Batch() {}
+    Batch(int width) {
+        this.rows = new Rows(width);
+    }
 
-    /** Returns the valid links, as {@link LinkRows}. */
+    /** Returns the valid links, as rows of the job's source. */
     public Rows rows() {
         return rows;
     }

@@ -53,7 +53,7 @@ public enum Encoding {
      * @throws IllegalArgumentException if the body as a whole is malformed, with a message that a user can be shown
      */
     public Batch decode(byte[] body) {
-        Batch batch = new Batch();
+        Batch batch = new Batch(LinkRows.WIDTH);
         switch (this) {
             case BINARY -> readBinary(body, batch);
             case CSV -> new CsvLinks(body, textStart(body)).readInto(batch);
@@ -75,7 +75,7 @@ public enum Encoding {
         }
     }
 
-    private static int textStart(byte[] body) {
+    static int textStart(byte[] body) {
         int length = BYTE_ORDER_MARK.length;
         return Arrays.equals(body, 0, Math.min(length, body.length), BYTE_ORDER_MARK, 0, length) ? length : 0;
     }

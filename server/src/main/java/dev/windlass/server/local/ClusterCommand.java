@@ -52,6 +52,8 @@ public final class ClusterCommand implements Callable<Integer> {
         try (PidFile _ = PidFile.claim(directory.supervisorPidFile(), "The cluster in " + directory.root())) {
             Optional<Settings> stored = directory.readSettings();
             Settings settings = CommandFailure.onBadInput(() -> settings(stored));
+            // Before the settings are stored, so that a mistake in the job's name does not become the cluster's.
+            settings.job().load();
             int firstPort = port != null ? port : directory.readFirstPort().orElse(NodeCommand.DEFAULT_PORT);
             LocalCluster cluster = new LocalCluster(directory, settings, firstPort);
             cluster.stopAtExit(() -> {});

@@ -112,14 +112,23 @@ final class LocalCluster {
     /** Ends all nodes when this JVM ends, also those that another tool has restarted, and then runs a last step. */
     void stopAtExit(LastStep lastStep) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            stopped = true;
             try {
-                killNodes();
+                stop();
                 lastStep.run();
             } catch (IOException e) {
                 System.err.println("windlass: could not clean up: " + e);
             }
         }));
+    }
+
+    void stop() throws IOException {
+        stopped = true;
+        killNodes();
+    }
+
+    /** Tells whether the process that was started for a node is still running. */
+    synchronized boolean isAlive(int node) {
+        return started.get(node).isAlive();
     }
 
     private static boolean isReady(WindlassClient client) {

@@ -27,7 +27,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -113,11 +112,11 @@ public final class NodeCommand implements Callable<Integer> {
         carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
 
         EngineSettings engineSettings = settings.forEngine();
-        Backend backend = new Backend(config, engineSettings, settings.job());
+        JobPlan plan = settings.job().load();
+        Backend backend = new Backend(config, engineSettings, settings.job(), plan);
         serveHttp(config, backend);
         Platform platform = ClusterPlatform.start(config).platform();
         settings.requireCompatibleWith(SettingsRegister.firstSettings(platform.metadata(), settings));
-        JobPlan plan = JobPlan.of(settings.job(), Map.of());
         backend.attach(Node.start(id, engineSettings, Tuning.defaults(), plan, platform));
     }
 

@@ -4,6 +4,7 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.CommandFailure;
+import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.text.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,10 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What all nodes of a cluster have in common. The names of the components are part of the stored form. */
 public record Settings(
@@ -23,12 +26,13 @@ public record Settings(
         Duration window,
         Duration grace,
         ClockMode clock,
-        ComponentsJob job,
+        JobSpec job,
+        int maxSupersteps,
         int futureWindows,
         long keptWindows,
         long keptLinkWindows) {
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int MAX_NODES = 6_000;
 
     private record Stored(int version, Settings settings) {}
@@ -45,10 +49,29 @@ public record Settings(
                 window,
                 engine.grace(),
                 engine.clock(),
-                job,
+                JobSpec.of(job),
+                engine.maxSupersteps(),
                 engine.futureWindows(),
                 engine.keptWindows(),
                 engine.keptInputWindows());
+    }
+
+    /** Returns the settings for running a file through a job, or throws an {@link IllegalArgumentException}. */
+    public static Settings forOneRun(int nodes, Duration window, JobSpec job, int maxSupersteps) {
+        Settings usual = of(nodes, window, Duration.ZERO, ComponentsJob.DEFAULT);
+        Settings settings = new Settings(
+                nodes,
+                usual.partitions,
+                window,
+                usual.grace,
+                ClockMode.MANUAL,
+                job,
+                maxSupersteps,
+                usual.futureWindows,
+                1,
+                1);
+        var _ = settings.forEngine();
+        return settings;
     }
 
     /** Returns the settings for the engine in this JVM, or throws an {@link IllegalArgumentException}. */
@@ -63,7 +86,7 @@ public record Settings(
                 keptWindows,
                 keptLinkWindows,
                 EngineSettings.DEFAULT_KEY_RETENTION,
-                EngineSettings.DEFAULT_MAX_SUPERSTEPS,
+                maxSupersteps,
                 Runtime.getRuntime().maxMemory());
     }
 
@@ -74,7 +97,8 @@ public record Settings(
         options.put("--future-windows", futureWindows);
         options.put("--keep", keptWindows);
         options.put("--keep-links", keptLinkWindows);
-        List<String> arguments = new ArrayList<>();
+        options.put("--max-supersteps", maxSupersteps);
+        List<String> arguments = new ArrayList<>(job.arguments());
         options.forEach((name, value) -> arguments.addAll(List.of(name, value.toString())));
         return arguments;
     }
@@ -97,6 +121,9 @@ public record Settings(
             if (stored.required("version").intValue() > FORMAT_VERSION) {
                 throw new CommandFailure(source + " was written by a newer version of Windlass");
             }
+            if (stored.required("version").intValue() == 1 && stored.get("settings") instanceof ObjectNode settings) {
+                upgradeFromVersion1(settings);
+            }
             return JsonMapper.shared()
                     .readerFor(Stored.class)
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
@@ -107,11 +134,18 @@ public record Settings(
         }
     }
 
+    /** Version 1 named a components job in upper case, and had no limit on supersteps. */
+    private static void upgradeFromVersion1(ObjectNode settings) {
+        JobSpec job = new JobSpec(settings.required("job").asString().toLowerCase(Locale.ROOT), "", new TreeMap<>());
+        settings.set("job", JsonMapper.shared().valueToTree(job));
+        settings.put("maxSupersteps", EngineSettings.DEFAULT_MAX_SUPERSTEPS);
+    }
+
     private Map<String, Object> fixedOptions() {
         Map<String, Object> options = new LinkedHashMap<>();
         options.put("--window", Durations.format(window));
         options.put("--clock", clock.name().toLowerCase(Locale.ROOT));
-        options.put("--job", job.jobName());
+        options.put("--job", job.name());
         options.put("--partitions", partitions);
         return options;
     }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.server.jobs.JobOptions;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options for {@link Settings}. A wrong value is an {@link IllegalArgumentException}. */
@@ -30,9 +32,13 @@ public final class SettingsOptions {
 
     @Option(
             names = "--job",
-            paramLabel = "contraction|propagation",
-            description = "How components are computed. Fixed. Default: contraction.")
-    private @Nullable ComponentsJob job;
+            paramLabel = "JOB",
+            description =
+                    "contraction or propagation for components, an example, or a class. Fixed. Default: contraction.")
+    private @Nullable String job;
+
+    @Mixin
+    private JobOptions jobOptions = new JobOptions();
 
     @Option(
             names = "--partitions",
@@ -82,7 +88,8 @@ public final class SettingsOptions {
                 requireNonNullElse(window, base.window()),
                 requireNonNullElse(grace, base.grace()),
                 requireNonNullElse(clock, base.clock()),
-                requireNonNullElse(job, base.job()),
+                jobOptions.over(base.job(), requireNonNullElse(job, base.job().name())),
+                jobOptions.maxSupersteps(base.maxSupersteps()),
                 requireNonNullElse(futureWindows, base.futureWindows()),
                 keptWindows,
                 keepLinks == null ? keptLinkWindows : keepLinks.windows(base.window()));

@@ -6,6 +6,7 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.http.HttpServer;
+import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.support.Caller;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -56,7 +57,11 @@ abstract class ServedInMemory {
         if (server != null) {
             stop();
         }
-        Backend backend = new Backend(NodeConfig.onLoopback(0, 1, 7400, Path.of("unused")), SETTINGS, job);
+        Backend backend = new Backend(
+                NodeConfig.onLoopback(0, 1, 7400, Path.of("unused")),
+                SETTINGS,
+                JobSpec.of(job),
+                JobSpec.of(job).load());
         engine = new MemoryEngine(SETTINGS, JobPlan.of(job, Map.of()));
         server = HttpServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), List.of("Node.Test"), Routes.of(backend));

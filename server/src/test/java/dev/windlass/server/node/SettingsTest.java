@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsTest {
     private final Settings created = options(
-                    "--window 2s --clock manual --job propagation --partitions 7 --keep 1m --keep-links 3")
+                    "--window 2s --clock manual --job a.B --jar b.jar --param x=y=1 --max-supersteps 9 --partitions 7 --keep 1m --keep-links 3")
             .forNewCluster(3);
 
     @Test
@@ -51,8 +51,17 @@ class SettingsTest {
     }
 
     @Test
+    void readsVersion1() {
+        String stored = """
+                {"version": 1, "settings": {"nodes": 3, "partitions": 24, "window": "PT1M", "grace": "PT5S", "clock": "WALL",
+                "job": "PROPAGATION", "futureWindows": 8, "keptWindows": 1440, "keptLinkWindows": 1440}}""";
+        assertThat(Settings.fromJson(stored.getBytes(UTF_8), "here"))
+                .isEqualTo(options("--job propagation").forNewCluster(3));
+    }
+
+    @Test
     void refusesANewerOrDamagedFile() {
-        assertThatThrownBy(() -> Settings.fromJson("{\"version\":2}".getBytes(UTF_8), "here"))
+        assertThatThrownBy(() -> Settings.fromJson("{\"version\":3}".getBytes(UTF_8), "here"))
                 .hasMessageContaining("newer");
         for (String damaged : new String[] {"", "{\"vers", "{\"version\":1}", "{\"version\":1,\"settings\":{}}"}) {
             assertThatThrownBy(() -> Settings.fromJson(damaged.getBytes(UTF_8), "here"))

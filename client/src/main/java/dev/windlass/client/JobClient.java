@@ -1,0 +1,42 @@
+package dev.windlass.client;
+
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The calls for a job other than components, with the threads and retries of its {@link WindlassClient}. */
+public final class JobClient {
+    private final Transport transport;
+
+    JobClient(Transport transport) {
+        this.transport = transport;
+    }
+
+    /**
+     * Sends records, and returns once their verdict is durable.
+     *
+     * @param key an idempotency key, as for a {@link Batch}
+     * @param csv UTF-8 rows under a header that names {@code time} and the columns of the job's input
+     * @param untilTime as in {@link Batch#acceptedUntil}, or null
+     */
+    public Verdict send(String key, byte[] csv, @Nullable Long untilTime) {
+        Map<String, String> headers = Map.of("Content-Type", "text/csv", "Idempotency-Key", key);
+        return transport.json(
+                new Call("/v1/records", headers, csv, Duration.ZERO).with("until", untilTime), Verdict.class);
+    }
+
+    /** Returns a store as CSV under a header. Reading throws if the reply is cut short. */
+    public InputStream export(String store, long window) {
+        return transport.stream(Call.get("/v1/stores/" + Call.escape(store)).with("window", window));
+    }
+
+    /** Drops the window that is running, and starts no other until {@link #resume}. Input is still accepted. */
+    public void cancel() {
+        transport.json(Call.postJson("/v1/job/cancel", Map.of()), Object.class);
+    }
+
+    public void resume() {
+        transport.json(Call.postJson("/v1/job/resume", Map.of()), Object.class);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.jobs.InputColumns;
+import dev.windlass.server.jobs.StoreColumns;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Describes and controls the cluster's job, and reads its stores. */
+record Jobs(Backend backend) {
+    record Description(String job, List<String> input, Map<String, List<String>> stores) {}
+
+    void describe(Call call, Reply reply) {
+        Map<String, List<String>> stores = new LinkedHashMap<>();
+        StoreColumns.allOf(backend.plan())
+                .forEach(each -> stores.put(each.store().name(), each.names()));
+        List<String> input = backend.job().components().isPresent()
+                ? List.of("src", "dst", "time", "kind")
+                : new InputColumns(backend.plan()).names();
+        reply.json(new Description(backend.job().name(), input, stores));
+    }
+
+    void cancel(Call call, Reply reply) {
+        setCancelled(true, reply);
+    }
+
+    void resume(Call call, Reply reply) {
+        setCancelled(false, reply);
+    }
+
+    void export(Call call, Reply reply) throws IOException {
+        StoreColumns<?, ?> store = storeOf(call);
+        long window = backend.windowFor(call);
+        store.writeCsv(backend.engine().open(window), Exports.csvOf(window, reply));
+    }
+
+    void entry(Call call, Reply reply) {
+        reply.json(entry(storeOf(call), call));
+    }
+
+    private <K, V> Map<String, Object> entry(StoreColumns<K, V> store, Call call) {
+        K key = Problem.onBadInput(() -> store.parseKey(name -> call.requiredParameter(name, text -> text)));
+        long window = backend.windowFor(call);
+        V value = store.store()
+                .in(backend.engine().open(window))
+                .get(key)
+                .orElseThrow(() -> new Problem(404, "The key has no value in window " + window).with("window", window));
+        Map<String, Object> entry = new LinkedHashMap<>(Map.of("window", window));
+        Iterator<Object> values = store.values(key, value).iterator();
+        store.names().forEach(name -> entry.put(name, values.next()));
+        return entry;
+    }
+
+    private StoreColumns<?, ?> storeOf(Call call) {
+        try {
+            return StoreColumns.named(backend.plan(), call.argument(name -> name));
+        } catch (IllegalArgumentException e) {
+            throw new Problem(404, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void setCancelled(boolean cancelled, Reply reply) {
+        backend.engine().setCancelled(cancelled);
+        reply.json(Map.of("cancelled", cancelled));
+    }
+}

@@ -1,0 +1,97 @@
+package dev.windlass.server.jobs;
+
+import dev.windlass.api.Column;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SourceFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Makes rows for a job's source out of named values. */
+public final class InputColumns {
+    public static final String TIME = "time";
+
+    /** Well under the limit on a message, so that an accepted record cannot be too large to reach its key. */
+    private static final int MAX_TEXT_BYTES = 64 << 10;
+
+    private final SourceFormat<?> format;
+
+    /** Takes a plan that {@link JobSpec#load} returned for a job other than components. */
+    public InputColumns(JobPlan job) {
+        this.format = (SourceFormat<?>) job.input();
+    }
+
+    public List<Column> columns() {
+        return format.schema().columns();
+    }
+
+    /** Returns the names of the values that a record needs: the time, and then the other columns. */
+    public List<String> names() {
+        List<String> names = new ArrayList<>(List.of(TIME));
+        columns().stream().map(Column::name).filter(name -> !name.equals(TIME)).forEach(names::add);
+        return names;
+    }
+
+    public int width() {
+        return format.width();
+    }
+
+    /** Sets one column of the last row. */
+    @FunctionalInterface
+    public interface Filler {
+        void fill(Column column, int field);
+    }
+
+    /** Adds a record from the text of each column, which is null where there is none. See the other {@code add}. */
+    public void addTexts(Rows out, long time, Function<String, @Nullable String> texts) {
+        add(out, time, (column, field) -> {
+            String text = texts.apply(column.name());
+            if (text == null) {
+                throw new IllegalArgumentException(column.name() + " is missing");
+            }
+            column.parse(column.isText() ? text : text.strip(), out, field);
+        });
+    }
+
+    /**
+     * Adds a record, if the record's own constructor takes it.
+     *
+     * @throws IllegalArgumentException if it is not valid, in which case nothing is added
+     */
+    public void add(Rows out, long time, Filler filler) {
+        int row = out.add(time);
+        try {
+            int field = SourceFormat.FIRST_COLUMN;
+            for (Column column : columns()) {
+                if (column.name().equals(TIME)) {
+                    column.parse(Long.toString(time), out, field++);
+                } else {
+                    filler.fill(column, field++);
+                }
+            }
+            if (out.bytesLength(row) > MAX_TEXT_BYTES) {
+                throw new IllegalArgumentException("the record has more than 64 KiB of text");
+            }
+            format.read(out, row);
+        } catch (RuntimeException e) {
+            out.truncate(row);
+            throw new IllegalArgumentException(Objects.requireNonNullElse(e.getMessage(), e.toString()), e);
+        }
+    }
+
+    /** Returns a row's values in the order of {@link #names}. */
+    public List<String> texts(Rows rows, int row) {
+        List<String> texts = new ArrayList<>(List.of(Long.toString(rows.get(row, 0))));
+        int field = SourceFormat.FIRST_COLUMN;
+        for (Column column : columns()) {
+            if (!column.name().equals(TIME)) {
+                texts.add(column.get(rows, row, field).toString());
+            }
+            field++;
+        }
+        return texts;
+    }
+}

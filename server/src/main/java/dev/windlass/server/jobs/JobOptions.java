@@ -1,0 +1,37 @@
+package dev.windlass.server.jobs;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that go with a job's name. */
+public final class JobOptions {
+    @Option(names = "--jar", paramLabel = "J", description = "The jar that holds the job's class and its libraries.")
+    private @Nullable Path jar;
+
+    @Option(names = "--param", paramLabel = "NAME=VALUE", description = "A setting for the job. May be repeated.")
+    private Map<String, String> parameters = new TreeMap<>();
+
+    @Option(
+            names = "--max-supersteps",
+            paramLabel = "N",
+            description = "A loop that needs more fails, and publishes nothing. Default: 1000000.")
+    private @Nullable Integer maxSupersteps;
+
+    /** Returns a job with these options, and with those of {@code base} for what was left out. */
+    public JobSpec over(JobSpec base, String name) {
+        SortedMap<String, String> all = new TreeMap<>(parameters.isEmpty() ? base.parameters() : parameters);
+        return new JobSpec(
+                name,
+                jar == null ? base.jar() : jar.toAbsolutePath().normalize().toString(),
+                all);
+    }
+
+    public int maxSupersteps(int otherwise) {
+        return Objects.requireNonNullElse(maxSupersteps, otherwise);
+    }
+}

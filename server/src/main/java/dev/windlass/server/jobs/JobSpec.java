@@ -1,0 +1,105 @@
+package dev.windlass.server.jobs;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.windlass.api.Job;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.SourceFormat;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.examples.Examples;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.text.Excerpts;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A job as a user names it. The names of the components are part of a cluster's stored settings.
+ *
+ * @param name a bundled job, or a class that implements {@link Job}
+ * @param jar the absolute path of the jar that holds the class, or empty
+ */
+public record JobSpec(String name, String jar, SortedMap<String, String> parameters) {
+    public static JobSpec of(ComponentsJob job) {
+        return new JobSpec(job.jobName(), "", new TreeMap<>());
+    }
+
+    /** Returns the job if it is one of those that keep components. */
+    public Optional<ComponentsJob> components() {
+        return Arrays.stream(ComponentsJob.values())
+                .filter(job -> job.jobName().equals(name))
+                .findFirst();
+    }
+
+    /** Returns the options that give this job's jar and parameters. */
+    public List<String> arguments() {
+        List<String> arguments = new ArrayList<>(jar.isEmpty() ? List.of() : List.of("--jar", jar));
+        parameters.forEach((key, value) -> arguments.add("--param=" + key + "=" + value));
+        return arguments;
+    }
+
+    /** Runs the job's definition, or throws a {@link CommandFailure} that says what is wrong with it. */
+    public JobPlan load() {
+        try {
+            Job job = components().<Job>map(found -> found).orElseGet(() -> Examples.BY_NAME.get(name));
+            JobPlan plan = JobPlan.of(job != null ? job : instantiate(), parameters);
+            if (components().isPresent()) {
+                return plan;
+            }
+            if (!(plan.input() instanceof SourceFormat)) {
+                throw new IllegalArgumentException("Its input must come from source(Class), so that it has columns");
+            }
+            return BuildGuard.around(plan, build());
+        } catch (CommandFailure e) {
+            throw e;
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure("Cannot start " + name + ". " + e.getMessage(), e);
+        } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {
+            throw new CommandFailure("Cannot start " + name + ": " + (e.getCause() == null ? e : e.getCause()), e);
+        }
+    }
+
+    /** The loader stays open, since the job's classes are loaded as it runs. */
+    private Job instantiate() throws IOException, ReflectiveOperationException {
+        if (!jar.isEmpty() && !Files.isRegularFile(Path.of(jar))) {
+            throw new CommandFailure(jar + ": no such jar");
+        }
+        URL[] urls =
+                jar.isEmpty() ? new URL[0] : new URL[] {Path.of(jar).toUri().toURL()};
+        Class<?> type;
+        try {
+            type = Class.forName(name, /* initialize= */ false, new URLClassLoader(urls, Job.class.getClassLoader()));
+        } catch (ClassNotFoundException e) {
+            throw new CommandFailure(
+                    jar.isEmpty()
+                            ? "No job is named %s. Choose an example from %s, or name a class and its --jar"
+                                    .formatted(Excerpts.quote(name), Examples.BY_NAME.keySet())
+                            : jar + " has no class " + name + ". Name it in full, with its package",
+                    e);
+        }
+        if (!Job.class.isAssignableFrom(type)) {
+            throw new CommandFailure(name + " does not implement " + Job.class.getName());
+        }
+        try {
+            return type.asSubclass(Job.class).getConstructor().newInstance();
+        } catch (NoSuchMethodException | IllegalAccessException e) {
+            throw new CommandFailure(name + " must be public, with a public constructor that takes nothing", e);
+        }
+    }
+
+    /** Returns a hash of all that decides how the job behaves. */
+    private long build() throws IOException {
+        return Hashing.xxh3_64()
+                .hashStream()
+                .putByteArray(jar.isEmpty() ? new byte[0] : Files.readAllBytes(Path.of(jar)))
+                .putString(parameters.toString())
+                .getAsLong();
+    }
+}

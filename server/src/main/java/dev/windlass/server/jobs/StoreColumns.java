@@ -1,0 +1,91 @@
+package dev.windlass.server.jobs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import dev.windlass.api.Column;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Schema;
+import dev.windlass.api.keyed.Store;
+import dev.windlass.server.text.Excerpts;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A store as a table. Its columns are {@code key} and {@code value}, or for a record {@code key.NAME} and {@code
+ * value.NAME}.
+ */
+public record StoreColumns<K, V>(Store<K, V> store) {
+    public static List<StoreColumns<?, ?>> allOf(JobPlan job) {
+        return Store.allOf(job).stream()
+                .<StoreColumns<?, ?>>map(StoreColumns::new)
+                .toList();
+    }
+
+    /** Returns a job's store, or throws an {@link IllegalArgumentException} that lists the names. */
+    public static StoreColumns<?, ?> named(JobPlan job, String name) {
+        return allOf(job).stream()
+                .filter(each -> each.store.name().equals(name))
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("The job has no store " + Excerpts.quote(name) + ". It has "
+                                + Store.allOf(job).stream().map(Store::name).toList()));
+    }
+
+    public List<String> names() {
+        List<String> names = new ArrayList<>(namesOf("key", store.keys()));
+        names.addAll(namesOf("value", store.values()));
+        return names;
+    }
+
+    /** Reads a key from the text of each of its columns, or throws an {@link IllegalArgumentException}. */
+    public K parseKey(Function<String, String> texts) {
+        Rows key = new Rows(store.keys().width());
+        key.add();
+        for (int field = 0; field < key.width(); field++) {
+            String name = names().get(field);
+            new Column(name, store.keys().columns().get(field).type()).parse(texts.apply(name), key, field);
+        }
+        return store.keys().read(key, 0);
+    }
+
+    /** Returns the values of a pair's columns, as boxed primitives and strings. */
+    public List<Object> values(K key, V value) {
+        List<Object> values = new ArrayList<>();
+        addValues(store.keys(), key, values);
+        addValues(store.values(), value, values);
+        return values;
+    }
+
+    /** Writes the header and a row for each key, and leaves the stream open. */
+    public void writeCsv(PublishedWindow window, OutputStream out) throws IOException {
+        // Closing would end a reply, and so make a failed export look whole.
+        CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(new OutputStreamWriter(out, UTF_8));
+        csv.writeRecord(names());
+        store.in(window)
+                .forEach((key, value) -> csv.writeRecord(
+                        values(key, value).stream().map(Object::toString).toList()));
+        csv.flush();
+    }
+
+    private static List<String> namesOf(String prefix, Schema<?> schema) {
+        return schema.columns().stream()
+                .map(column -> schema.isRecord() ? prefix + "." + column.name() : prefix)
+                .toList();
+    }
+
+    private static <T> void addValues(Schema<T> schema, T value, List<Object> values) {
+        Rows row = new Rows(schema.width(), 1);
+        schema.write(value, row);
+        for (int field = 0; field < schema.width(); field++) {
+            values.add(schema.columns().get(field).get(row, 0, field));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.windlass.server.links;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.windlass.server.http.Json;
+import dev.windlass.server.jobs.InputColumns;
+import dev.windlass.server.text.Times;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
+
+/** Reads the records of any job from a body: CSV under a header, or a flat JSON object on each line. */
+public record RecordBodies(InputColumns input) {
+    /** The text as characters, and rows that take 8 bytes for a value of two. */
+    public static final int MEMORY_FACTOR = 14;
+
+    /** Throws an {@link IllegalArgumentException} if the body as a whole is malformed. */
+    public Batch decode(Encoding encoding, byte[] body) {
+        Batch batch = new Batch(input.width());
+        int start = Encoding.textStart(body);
+        try {
+            String text = UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(body, start, body.length - start))
+                    .toString();
+            if (encoding == Encoding.CSV) {
+                readCsv(text, batch);
+            } else {
+                text.lines().filter(line -> !line.isBlank()).forEach(line -> add(batch, () -> jsonValues(line)));
+            }
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException("The body is not valid UTF-8", e);
+        } catch (CsvParseException | IOException e) {
+            throw new IllegalArgumentException(
+                    "Malformed CSV: " + (e.getCause() == null ? e : e.getCause()).getMessage(), e);
+        }
+        return batch;
+    }
+
+    private void readCsv(String text, Batch batch) throws IOException {
+        try (CsvReader<CsvRecord> csv = CsvReader.builder()
+                .allowUnclosedQuote(false)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .ofCsvRecord(text)) {
+            Iterator<CsvRecord> rows = csv.iterator();
+            List<String> header = rows.hasNext() ? rows.next().getFields() : List.of();
+            if (input.names().stream().anyMatch(name -> Collections.frequency(header, name) != 1)) {
+                throw new IllegalArgumentException(
+                        "The first row must name each of these columns once: " + input.names());
+            }
+            Map<String, Integer> places =
+                    input.names().stream().collect(Collectors.toMap(name -> name, header::indexOf));
+            rows.forEachRemaining(row -> add(batch, () -> {
+                if (row.getFieldCount() != header.size()) {
+                    throw new IllegalArgumentException(
+                            "Expected " + header.size() + " fields, but found " + row.getFieldCount());
+                }
+                return name -> row.getField(Objects.requireNonNull(places.get(name)));
+            }));
+        }
+    }
+
+    private static Function<String, @Nullable String> jsonValues(String line) {
+        Map<String, String> values = new HashMap<>();
+        byte[] utf8 = line.getBytes(UTF_8);
+        Json.readObject(utf8, 0, utf8.length, (name, value) -> {
+            if (value.currentToken().isScalarValue() && value.currentToken() != JsonToken.VALUE_NULL) {
+                values.put(name, value.getString());
+            }
+        });
+        return values::get;
+    }
+
+    private void add(Batch batch, Supplier<Function<String, @Nullable String>> record) {
+        try {
+            Function<String, @Nullable String> texts = record.get();
+            String time = texts.apply(InputColumns.TIME);
+            if (time == null) {
+                throw new IllegalArgumentException("time is missing");
+            }
+            input.addTexts(batch.rows(), Times.parseMillis(time), texts);
+        } catch (IllegalArgumentException e) {
+            batch.addInvalid(e);
+        }
+    }
+}

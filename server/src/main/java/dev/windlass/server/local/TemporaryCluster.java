@@ -1,0 +1,69 @@
+package dev.windlass.server.local;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.node.Settings;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** A cluster on free ports, whose nodes and data end with it or with this process. */
+public final class TemporaryCluster implements AutoCloseable {
+    /** Below the range from which systems give ports to outgoing connections. */
+    private static final int MIN_PORT = 20_000;
+
+    private static final int MAX_PORT = 27_000;
+    private static final int PORT_RANGES_TO_TRY = 100;
+
+    private final ClusterDirectory directory;
+    private final LocalCluster cluster;
+
+    private TemporaryCluster(ClusterDirectory directory, LocalCluster cluster) {
+        this.directory = directory;
+        this.cluster = cluster;
+    }
+
+    /** Returns once all nodes are up. */
+    public static TemporaryCluster start(Settings settings) throws IOException, InterruptedException {
+        // At random, because commands that start together would all find the same range free.
+        int firstPort = new Random()
+                .ints(PORT_RANGES_TO_TRY, MIN_PORT, MAX_PORT)
+                .filter(first ->
+                        LocalCluster.findBusyPort(settings.nodes(), first).isEmpty())
+                .findFirst()
+                .orElseThrow(() -> new CommandFailure("No free ports were found"));
+        ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-run-"));
+        LocalCluster cluster = new LocalCluster(directory, settings, firstPort);
+        cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));
+        cluster.start();
+        if (!cluster.awaitReady()) {
+            throw new CommandFailure("The cluster did not start");
+        }
+        return new TemporaryCluster(directory, cluster);
+    }
+
+    public List<URI> urls() {
+        return cluster.urls();
+    }
+
+    /** Returns the file that lists the nodes. */
+    public Path listing() {
+        return directory.listing();
+    }
+
+    /** Tells whether most voters are still running. Nothing restarts the others. */
+    public boolean hasMajority() {
+        int voters = EngineSettings.voters(urls().size());
+        return 2 * IntStream.range(0, voters).filter(cluster::isAlive).count() > voters;
+    }
+
+    @Override
+    public void close() throws IOException {
+        cluster.stop();
+    }
+}

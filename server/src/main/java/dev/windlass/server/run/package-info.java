@@ -1,0 +1,2 @@
+/** Runs any job over a file, inside this process or on a cluster that lasts for the one command. */
+package dev.windlass.server.run;
