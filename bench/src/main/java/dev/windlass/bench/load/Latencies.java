@@ -6,9 +6,19 @@ import org.HdrHistogram.Histogram;
 /** The times that calls took, to three digits. Thread-safe. */
 public final class Latencies {
     private final Histogram micros = new Histogram(3);
+    private final Histogram lapMicros = new Histogram(3);
 
     synchronized void recordSince(long startNanos) {
-        micros.recordValue(Math.max(0, System.nanoTime() - startNanos) / 1000);
+        long elapsed = Math.max(0, System.nanoTime() - startNanos) / 1000;
+        micros.recordValue(elapsed);
+        lapMicros.recordValue(elapsed);
+    }
+
+    /** Describes the calls that have ended since the previous lap. */
+    public synchronized String lap() {
+        String lap = describe(lapMicros);
+        lapMicros.reset();
+        return lap;
     }
 
     public synchronized long count() {
@@ -17,6 +27,10 @@ public final class Latencies {
 
     @Override
     public synchronized String toString() {
+        return describe(micros);
+    }
+
+    private static String describe(Histogram micros) {
         return String.format(
                 Locale.ROOT,
                 "p50 %.1f ms, p99 %.1f ms, max %.1f ms",

@@ -56,6 +56,11 @@ public final class Sender {
         }
     }
 
+    /** Describes the acknowledgements since the previous lap, and counts the refusals so far. */
+    public String lap() {
+        return acknowledgements.lap() + "; refused so far: " + refused.sum();
+    }
+
     public String report() {
         long requests = acknowledgements.count() + refused.sum() + unanswered.sum();
         return String.format(

@@ -59,6 +59,7 @@ public final class WallBenchmark {
         for (Plan.Window window : run.plan().measured()) {
             Usage before = Usage.soFar(run.target());
             measurements.add(run.measure(window, WallClock.sleepUntil(dueMs(window)), before));
+            run.progress().println("  acknowledgement " + sender.lap() + "; lookup " + lookups.lap());
             run.witness().sample(window, Witness.NEW, audit);
         }
     }
