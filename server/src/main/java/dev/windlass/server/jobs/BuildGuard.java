@@ -25,7 +25,8 @@ record BuildGuard(Loop loop, long build) implements Loop {
         List<JobPlan.Stage> stages = plan.stages().stream()
                 .map(stage -> new JobPlan.Stage(
                         stage.transform(),
-                        context -> new BuildGuard(stage.loop().create(context), build)))
+                        context -> new BuildGuard(stage.loop().create(context), build),
+                        stage.incremental()))
                 .toList();
         return new JobPlan(plan.input(), stages, List.copyOf(declarations));
     }
