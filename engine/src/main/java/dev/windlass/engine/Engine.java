@@ -50,6 +50,9 @@ public interface Engine {
     /** Hands over the accepted records of a published window, in no particular order, on the calling thread. */
     void readInput(long window, Consumer<Rows> consumer);
 
+    /** Returns how long this node has spent on its own turns in supersteps. The node with the most sets the pace. */
+    long loopBusyMillis();
+
     /** Describes the cluster as well as this node can. It never fails. */
     ClusterStatus status();
 }

@@ -114,6 +114,11 @@ public final class Node implements Engine {
     }
 
     @Override
+    public long loopBusyMillis() {
+        return worker.loopBusyMillis();
+    }
+
+    @Override
     public ClusterStatus status() {
         return fibers.enter(() -> {
             try {

@@ -5,7 +5,6 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
 import dev.windlass.engine.exchange.Frame;
-import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
@@ -60,6 +59,7 @@ final class Attempt {
             NodeContext node,
             Plan plan,
             List<Partition> partitions,
+            Threads threads,
             Permits soleAttempt,
             Signal changed,
             Runnable onChange) {
@@ -70,8 +70,7 @@ final class Attempt {
         this.onChange = onChange;
         this.scope = node.fibers().newScope();
         this.exchange = new Exchange(node, plan, scope);
-        this.threads =
-                new ComputeThreads(node.fibers(), node.platform().scheduler().cores());
+        this.threads = threads;
         scope.spawn(() -> soleAttempt.hold(this::run));
     }
 
@@ -195,12 +194,5 @@ final class Attempt {
 
     private static boolean isRestored(Partition partition) {
         return partition.input().isPresent() && partition.state().isPresent();
-    }
-
-    private record ComputeThreads(Fibers fibers, int count) implements Threads {
-        @Override
-        public void run(int copies, Runnable task) {
-            fibers.compute(copies, task);
-        }
     }
 }

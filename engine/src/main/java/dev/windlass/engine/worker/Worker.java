@@ -30,6 +30,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,6 +44,7 @@ public final class Worker {
     private final Map<Integer, Partition> partitions = new TreeMap<>();
     private final Admission admission;
     private final Partition.Shared shared;
+    private final ComputeThreads threads;
     private final Permits soleAttempt;
     private final Signal changed;
     private @Nullable Attempt attempt;
@@ -55,6 +57,8 @@ public final class Worker {
         this.view = node.view();
         this.incarnation = node.platform().scheduler().random().nextLong();
         this.admission = new Admission(node, this::inputLogs);
+        this.threads =
+                new ComputeThreads(node.fibers(), node.platform().scheduler().cores(), new AtomicLong());
         this.soleAttempt = new Permits(node.fibers(), 1);
         this.changed = new Signal(node.fibers());
         this.shared = new Partition.Shared(
@@ -68,6 +72,11 @@ public final class Worker {
         node.rpc().serve(ReadInput.class, this::readInput);
         node.rpc().serve(Ask.class, this::answer);
         node.fibers().spawn(this::sendReports);
+    }
+
+    /** Any thread may call this. */
+    public long loopBusyMillis() {
+        return threads.busyMillis().get();
     }
 
     public Admission admission() {
@@ -115,7 +124,8 @@ public final class Worker {
             }
         }
         if (member) {
-            attempt = new Attempt(node, plan, List.copyOf(partitions.values()), soleAttempt, changed, this::noteChange);
+            attempt = new Attempt(
+                    node, plan, List.copyOf(partitions.values()), threads, soleAttempt, changed, this::noteChange);
         }
     }
 

@@ -14,6 +14,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.text.Numbers;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ public final class Backend {
     private final EngineSettings settings;
     private final JobSpec job;
     private final JobPlan plan;
+    private final Metrics metrics = new Metrics();
     private volatile @Nullable Engine engine;
 
     public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
@@ -39,7 +41,12 @@ public final class Backend {
 
     /** Ends the start-up, during which all calls but the status get a 503. */
     public void attach(Engine started) {
+        metrics.watch(started, settings, node.isVoter());
         engine = started;
+    }
+
+    public Metrics metrics() {
+        return metrics;
     }
 
     NodeConfig node() {

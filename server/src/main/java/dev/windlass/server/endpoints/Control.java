@@ -10,6 +10,8 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.links.JsonValues;
+import dev.windlass.server.metrics.Metrics;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,10 @@ record Control(Backend backend) {
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),
                 cluster.nodes().stream().map(this::member).toList()));
+    }
+
+    void metrics(Call call, Reply reply) throws IOException {
+        backend.metrics().write(reply.body(Metrics.MEDIA_TYPE));
     }
 
     void watermark(Call call, Reply reply) {

@@ -60,12 +60,13 @@ record Ingest(Backend backend) {
         reply.writeJson(json -> writeVerdicts(batch, verdict, json));
     }
 
-    private static void writeVerdicts(Batch batch, Verdict verdict, JsonGenerator json) {
+    private void writeVerdicts(Batch batch, Verdict verdict, JsonGenerator json) {
         Rows rows = batch.rows();
         int accepted = 0;
         for (int row = 0; row < rows.size(); row++) {
             accepted += verdict.accepts(LinkRows.time(rows, row)) ? 1 : 0;
         }
+        backend.metrics().countLinks("accepted", accepted);
         json.writeStartObject().writeNumberProperty("accepted", accepted).writeArrayPropertyStart("rejected");
         if (accepted < batch.size()) {
             writeRejections(batch, verdict, json);
@@ -73,7 +74,7 @@ record Ingest(Backend backend) {
         json.writeEndArray().writeEndObject();
     }
 
-    private static void writeRejections(Batch batch, Verdict verdict, JsonGenerator json) {
+    private void writeRejections(Batch batch, Verdict verdict, JsonGenerator json) {
         List<Batch.Invalid> invalid = batch.invalid();
         int invalidSeen = 0;
         for (int index = 0; index < batch.size(); index++) {
@@ -92,7 +93,8 @@ record Ingest(Backend backend) {
         }
     }
 
-    private static JsonGenerator startRejection(int index, String reason, JsonGenerator json) {
+    private JsonGenerator startRejection(int index, String reason, JsonGenerator json) {
+        backend.metrics().countLinks(reason, 1);
         return json.writeStartObject().writeNumberProperty("index", index).writeStringProperty("reason", reason);
     }
 

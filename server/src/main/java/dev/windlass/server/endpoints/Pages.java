@@ -22,6 +22,7 @@ final class Pages {
             "html", "text/html; charset=utf-8",
             "css", "text/css; charset=utf-8",
             "js", "text/javascript; charset=utf-8",
+            "json", "application/json",
             "svg", "image/svg+xml");
 
     private Pages() {}
@@ -32,6 +33,10 @@ final class Pages {
 
     static void consoleFile(Call call, Reply reply) throws IOException {
         send("/console/", call.argument(name -> name), reply);
+    }
+
+    static void openApi(Call call, Reply reply) throws IOException {
+        send("/", "openapi.json", reply);
     }
 
     private static void send(String directory, String name, Reply reply) throws IOException {

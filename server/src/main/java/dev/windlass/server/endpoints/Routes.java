@@ -40,6 +40,8 @@ public final class Routes {
         return List.of(
                 get("/", reads, Pages::console),
                 get("/console/{file}", reads, Pages::consoleFile),
+                get("/openapi.json", reads, Pages::openApi),
+                get("/metrics", controls, control::metrics),
                 post("/v1/links", writes, new Ingest(backend)::links),
                 post("/v1/records", writes, new Ingest(backend)::records),
                 get("/v1/job", controls, jobs::describe),

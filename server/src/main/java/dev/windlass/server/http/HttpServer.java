@@ -63,11 +63,14 @@ public final class HttpServer implements AutoCloseable {
      * @param hostNames the names by which clients may call this server, besides {@code localhost} and any IP address
      * @throws IOException if the address cannot be bound
      */
-    public static HttpServer start(InetSocketAddress address, List<String> hostNames, List<Route> routes)
+    public static HttpServer start(
+            InetSocketAddress address, List<String> hostNames, List<Route> routes, RequestObserver observer)
             throws IOException {
         HttpServer http = new HttpServer(
                 routes,
                 hostNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toSet()));
+        http.server.setRequestLog((request, response) -> observer.answered(
+                Router.routeOf(request), response.getStatus(), System.nanoTime() - request.getBeginNanoTime()));
         http.connector.setHost(address.getHostString());
         http.connector.setPort(address.getPort());
         http.connector.open();

@@ -64,6 +64,12 @@ final class Router extends Handler.Abstract {
         return true;
     }
 
+    static String routeOf(Request request) {
+        return request.getAttribute(Route.class.getName()) instanceof Route route
+                ? route.method() + " " + route.pattern()
+                : "none";
+    }
+
     private void dispatch(Request request, Response response) throws IOException, InterruptedException {
         guard.check(request);
         List<String> path = Route.segments(path(request));
@@ -71,6 +77,7 @@ final class Router extends Handler.Abstract {
                 .filter(candidate -> candidate.method().equals(request.getMethod()) && candidate.matches(path))
                 .findFirst()
                 .orElseThrow(() -> noRoute(request));
+        request.setAttribute(Route.class.getName(), route);
         try (Lane.Pass pass = route.lane().enter()) {
             addCommonHeaders(response);
             Reply reply = new Reply(response);

@@ -125,7 +125,8 @@ public final class NodeCommand implements Callable<Integer> {
         hostNames.add(config.self().host());
         String address = bind + ":" + config.self().port(Port.HTTP);
         try {
-            HttpServer.start(config.listenAddress(Port.HTTP), hostNames, Routes.of(backend));
+            HttpServer.start(
+                    config.listenAddress(Port.HTTP), hostNames, Routes.of(backend), backend.metrics()::countRequest);
         } catch (IOException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw new CommandFailure("Cannot listen on " + address + ": " + cause.getMessage(), e);

@@ -118,6 +118,11 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
+    public long loopBusyMillis() {
+        return 0;
+    }
+
+    @Override
     public synchronized ClusterStatus status() {
         Long published = firstOpen == 0 ? null : firstOpen - 1;
         var self = new ClusterStatus.NodeStatus(0, ClusterStatus.NodeState.UP, 8, "");

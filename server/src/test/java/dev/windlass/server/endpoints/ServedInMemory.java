@@ -64,7 +64,10 @@ abstract class ServedInMemory {
                 JobSpec.of(job).load());
         engine = new MemoryEngine(SETTINGS, JobPlan.of(job, Map.of()));
         server = HttpServer.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), List.of("Node.Test"), Routes.of(backend));
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                List.of("Node.Test"),
+                Routes.of(backend),
+                backend.metrics()::countRequest);
         node = new Caller(server.port());
         return backend;
     }

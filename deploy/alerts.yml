@@ -1,0 +1,73 @@
+# Example Prometheus rules for one cluster, scraped as the job "windlass". The limits suit one-minute windows whose
+# results are due within 90 s. Every voter reports the windlass_cluster_ metrics, hence max() and min().
+groups:
+  - name: windlass
+    rules:
+      - alert: WindlassNotTakingLinks
+        expr: max(windlass_cluster_ready) == 0 or absent(windlass_cluster_ready)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The cluster accepts no links. 'windlass status' says what it waits for."}
+
+      - alert: WindlassWindowOverdue
+        expr: max(windlass_cluster_overdue_seconds) > 60
+        labels: {severity: page}
+        annotations: {summary: "The next window was due {{ $value | humanizeDuration }} ago."}
+
+      - alert: WindlassNotPublishing
+        expr: max(windlass_cluster_closed_windows) > 0 and max(changes(windlass_cluster_published_window[5m])) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Windows are closed, but none is being published."}
+
+      - alert: WindlassLagHigh
+        expr: max(windlass_cluster_worst_lag_seconds) > 30
+        labels: {severity: ticket}
+        annotations: {summary: "A window was published {{ $value | humanizeDuration }} after it was due."}
+
+      - alert: WindlassLittleHeadroom
+        expr: max(windlass_cluster_run_seconds / windlass_cluster_window_seconds) > 0.7
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A window takes {{ $value | humanizePercentage }} of its length. Past 100% the backlog only grows."}
+
+      - alert: WindlassCopiesMissing
+        expr: max(windlass_cluster_fully_replicated) == 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "Not every copy is in place. Stop no further node."}
+
+      - alert: WindlassNodeNotUp
+        expr: max by (node) (windlass_cluster_node_not_up) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Node {{ $labels.node }} is not up."}
+
+      - alert: WindlassRecoveringOften
+        expr: max(windlass_cluster_epoch) - max(windlass_cluster_epoch offset 15m) > 10
+        labels: {severity: ticket}
+        annotations: {summary: "Partitions were assigned {{ $value }} times in 15 minutes."}
+
+      - alert: WindlassPushingBack
+        expr: |
+          sum(rate(windlass_http_requests_total{route="POST /v1/links", status=~"429|503"}[5m]))
+            / sum(rate(windlass_http_requests_total{route="POST /v1/links"}[5m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value | humanizePercentage }} of batches are told to come back later."}
+
+      - alert: WindlassRejectingLinks
+        expr: |
+          sum by (verdict) (rate(windlass_links_total{verdict=~"late|future|invalid"}[5m]))
+            / scalar(sum(rate(windlass_links_total[5m]))) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanizePercentage }} of links are {{ $labels.verdict }}, and will be in no window."}
+
+      - alert: WindlassSlowNode
+        expr: |
+          rate(windlass_loop_busy_seconds_total[10m]) > 0.1
+            and rate(windlass_loop_busy_seconds_total[10m]) > 2 * scalar(avg(rate(windlass_loop_busy_seconds_total[10m])))
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} takes over twice the average time for its turns, and the others wait for it."}

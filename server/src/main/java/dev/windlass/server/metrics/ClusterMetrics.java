@@ -1,0 +1,135 @@
+package dev.windlass.server.metrics;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.WindowSummary;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * The state of the whole cluster. Reading it takes calls to the coordinator, so only voters report it: five nodes
+ * whatever the cluster's size, and enough that it outlasts a failure. What a node cannot be sure of, it leaves out.
+ */
+record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCollector {
+    /** Short windows come and go between two scrapes, and the worst lag among them is the one that matters. */
+    private static final long LOOK_BACK_MILLIS = 60_000;
+
+    private static final int MAX_LOOK_BACK_WINDOWS = 64;
+
+    @Override
+    public MetricSnapshots collect() {
+        Gauges gauges = new Gauges(MetricSnapshots.builder());
+        ClusterStatus status = engine.status();
+        gauges.add("ready", "1 if links are being accepted.", status.ready() ? 1 : 0);
+        gauges.add("fully_replicated", "1 if another disk may be lost.", status.fullyReplicated() ? 1 : 0);
+        gauges.add("epoch", "How often partitions have been assigned.", (double) status.epoch());
+        gauges.add(
+                "window_seconds",
+                "The length of a window.",
+                Unit.millisToSeconds(settings.window().toMillis()));
+        if (status.coordinator() != null) {
+            gauges.add("coordinator", "The id of the coordinating node.", status.coordinator());
+            gauges.add("backlog_bytes", "Accepted input that is not published yet.", (double) status.backlogBytes());
+            addNodes(status, gauges);
+        }
+        if (status.published() != null && status.firstOpenWindow() != null) {
+            addProgress(status.published(), status.firstOpenWindow(), status.clock(), gauges);
+            addLatestWindows(status.published(), gauges);
+        }
+        return gauges.snapshots.build();
+    }
+
+    private static void addNodes(ClusterStatus status, Gauges gauges) {
+        gauges.add(
+                "nodes",
+                "Nodes in each state.",
+                Arrays.stream(NodeState.values())
+                        .map(state -> point(
+                                (double) status.nodes().stream()
+                                        .filter(node -> node.state() == state)
+                                        .count(),
+                                Labels.of("state", nameOf(state)))));
+        gauges.add(
+                "node_not_up",
+                "1 for each node that is not up.",
+                status.nodes().stream()
+                        .filter(node -> node.state() != NodeState.UP)
+                        .map(node -> point(
+                                1, Labels.of("node", Integer.toString(node.id()), "state", nameOf(node.state())))));
+    }
+
+    private void addProgress(long published, long firstOpen, ClockMode clock, Gauges gauges) {
+        gauges.add("published_window", "The latest published window.", (double) published);
+        gauges.add(
+                "closed_windows", "Windows that are closed and not published.", (double) (firstOpen - 1 - published));
+        if (clock == ClockMode.WALL) {
+            long dueAt = settings.startOf(published + 2) + settings.grace().toMillis();
+            long overdueMillis = Math.max(0, System.currentTimeMillis() - dueAt);
+            gauges.add("overdue_seconds", "The lag so far of the next window.", Unit.millisToSeconds(overdueMillis));
+        }
+    }
+
+    private void addLatestWindows(long published, Gauges gauges) {
+        long since = System.currentTimeMillis() - LOOK_BACK_MILLIS;
+        WindowSummary latest = null;
+        double worstLag = 0;
+        try {
+            for (long window = published; window > published - MAX_LOOK_BACK_WINDOWS; window--) {
+                WindowSummary summary = engine.summary(window, Duration.ZERO);
+                if (latest == null) {
+                    latest = summary;
+                } else if (summary.publishedAt() < since) {
+                    break;
+                }
+                worstLag = Math.max(worstLag, lagOf(summary));
+            }
+        } catch (EngineException _) {
+            // Earlier windows are not kept, or the coordinator has just gone. The scrape reports what it has.
+        }
+        if (latest != null) {
+            double runSeconds = Unit.millisToSeconds(latest.publishedAt() - latest.closedAt());
+            gauges.add("lag_seconds", "The latest window's time from due to published.", lagOf(latest));
+            gauges.add("worst_lag_seconds", "The worst lag of the latest window and the last minute's.", worstLag);
+            gauges.add("run_seconds", "The latest window's time from closed to published.", runSeconds);
+            gauges.add("supersteps", "The latest window's supersteps.", latest.supersteps());
+            gauges.add("window_links", "The latest window's links.", (double) latest.records());
+        }
+    }
+
+    private static double lagOf(WindowSummary window) {
+        return Unit.millisToSeconds(window.publishedAt() - window.dueAt());
+    }
+
+    private static String nameOf(NodeState state) {
+        return state.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static GaugeDataPointSnapshot point(double value, Labels labels) {
+        return GaugeDataPointSnapshot.builder().value(value).labels(labels).build();
+    }
+
+    private record Gauges(MetricSnapshots.Builder snapshots) {
+        void add(String name, String help, double value) {
+            add(name, help, Stream.of(point(value, Labels.EMPTY)));
+        }
+
+        void add(String name, String help, Stream<GaugeDataPointSnapshot> points) {
+            GaugeSnapshot.Builder gauge =
+                    GaugeSnapshot.builder().name("windlass_cluster_" + name).help(help);
+            points.forEach(gauge::dataPoint);
+            snapshots.metricSnapshot(gauge.build());
+        }
+    }
+}

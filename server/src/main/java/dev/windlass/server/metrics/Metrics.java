@@ -1,0 +1,78 @@
+package dev.windlass.server.metrics;
+
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineSettings;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+
+/** One node's metrics. No label ever holds a client's text, so the number of series is bounded. */
+public final class Metrics {
+    public static final String MEDIA_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private static final double[] REQUEST_SECONDS = {0.005, 0.025, 0.1, 0.25, 1, 2.5, 10, 60};
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Counter links = Counter.builder()
+            .name("windlass_links_total")
+            .help("Links that this node has answered for, by verdict. A retried batch counts again.")
+            .labelNames("verdict")
+            .withoutExemplars()
+            .register(registry);
+    private final Counter requests = Counter.builder()
+            .name("windlass_http_requests_total")
+            .help("Requests that this node has answered.")
+            .labelNames("route", "status")
+            .withoutExemplars()
+            .register(registry);
+    private final Histogram requestSeconds = Histogram.builder()
+            .name("windlass_http_request_seconds")
+            .help("Time from a request's first byte to the end of its reply.")
+            .labelNames("route")
+            .classicOnly()
+            .classicUpperBounds(REQUEST_SECONDS)
+            .withoutExemplars()
+            .register(registry);
+
+    public Metrics() {
+        // A series that starts at zero lets an alert see its first increase.
+        List.of("accepted", "late", "future", "invalid", "denied").forEach(links::initLabelValues);
+        ProcessMetrics.builder().register(registry);
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+    }
+
+    /** Adds the metrics of an engine that has started. */
+    public void watch(Engine engine, EngineSettings settings, boolean isVoter) {
+        CounterWithCallback.builder()
+                .name("windlass_loop_busy_seconds_total")
+                .help("Time spent on this node's own turns in supersteps. The node with the most sets the pace.")
+                .callback(counter -> counter.call(Unit.millisToSeconds(engine.loopBusyMillis())))
+                .register(registry);
+        if (isVoter) {
+            registry.register(new ClusterMetrics(engine, settings));
+        }
+    }
+
+    public void countLinks(String verdict, long count) {
+        links.labelValues(verdict).inc(count);
+    }
+
+    public void countRequest(String route, int status, long nanos) {
+        requests.labelValues(route, Integer.toString(status)).inc();
+        requestSeconds.labelValues(route).observe(Unit.nanosToSeconds(nanos));
+    }
+
+    public void write(OutputStream out) throws IOException {
+        PrometheusTextFormatWriter.create().write(out, registry.scrape());
+    }
+}

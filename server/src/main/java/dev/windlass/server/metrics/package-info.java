@@ -1,0 +1,2 @@
+/** What a node tells Prometheus. */
+package dev.windlass.server.metrics;

@@ -1,0 +1,190 @@
+package dev.windlass.server.endpoints;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Holds {@code /openapi.json} to a real node. Each operation is called with its own examples, in the document's order, so
+ * a new route needs only to be described.
+ */
+class OpenApiIT {
+    private static RunningCluster cluster;
+    private static RunningCluster otherJob;
+    private static JsonNode document;
+
+    @BeforeAll
+    static void start(@TempDir Path directory, @TempDir Path otherDirectory) throws IOException {
+        cluster = RunningCluster.create(directory, 1, "--clock", "manual");
+        otherJob = RunningCluster.create(otherDirectory, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1");
+        document = cluster.get(0, "/openapi.json").json();
+        forbidOtherFields(document);
+    }
+
+    @AfterAll
+    static void stop() {
+        try (var _ = cluster;
+                var _ = otherJob) {
+            // Both are closed, whichever of them started.
+        }
+    }
+
+    @Test
+    void describesExactlyTheRoutesThatAreServed() {
+        EngineSettings settings = EngineSettings.of(1, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
+        NodeConfig node = NodeConfig.onLoopback(0, 1, cluster.port(), Path.of("unused"));
+        JobSpec job = JobSpec.of(ComponentsJob.CONTRACTION);
+        List<String> served = Routes.of(new Backend(node, settings, job, job.load())).stream()
+                .map(route -> route.method() + " " + route.pattern())
+                .toList();
+
+        assertThat(operations().map(Operation::name)).containsExactlyInAnyOrderElementsOf(served);
+    }
+
+    @TestFactory
+    Stream<DynamicTest> eachExampleGetsTheReplyThatIsDescribed() {
+        return operations()
+                .map(operation -> dynamicTest(operation.name(), () -> {
+                    if (operation.pattern.startsWith("/v1/stores")) {
+                        otherJob.publish(0);
+                    }
+                    check(operation.example(), 200, operation.spec.at("/responses/200"));
+                }));
+    }
+
+    @Test
+    void describesProblems() {
+        check(cluster.node(0).request("/v1/path"), 400, document.at("/components/responses/Problem"));
+    }
+
+    private static void check(HttpRequest.Builder request, int status, JsonNode response) {
+        HttpResponse<Stream<String>> reply = cluster.node(0).send(request, BodyHandlers.ofLines());
+        String mediaType =
+                reply.headers().firstValue("Content-Type").orElseThrow().split(";", -1)[0];
+        boolean isEvents = mediaType.equals("text/event-stream");
+        String body;
+        try (Stream<String> lines = reply.body()) {
+            body = isEvents ? firstEvent(lines) : lines.collect(Collectors.joining("\n"));
+        }
+        assertThat(reply.statusCode()).as(body).isEqualTo(status);
+
+        JsonNode described = resolve(response);
+        assertThat(described.get("content").propertyNames()).contains(mediaType);
+        described.path("headers").forEachEntry((name, header) -> {
+            if (header.path("required").asBoolean(false)) {
+                assertThat(reply.headers().firstValue(name)).as(name).isPresent();
+            }
+        });
+        if (isEvents || mediaType.endsWith("json")) {
+            checkJson(body, described.get("content").get(mediaType).get("schema"));
+        }
+    }
+
+    private static String firstEvent(Stream<String> lines) {
+        // Comments keep a silent stream open, so the search has to end by itself.
+        return lines.limit(10)
+                .filter(line -> line.startsWith("data:"))
+                .findFirst()
+                .orElseThrow()
+                .substring("data:".length());
+    }
+
+    private static void checkJson(String body, JsonNode schema) {
+        ObjectNode whole = ((ObjectNode) schema.deepCopy()).set("components", document.get("components"));
+        SchemaRegistry validator = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+        assertThat(validator.getSchema(whole).validate(Caller.parse(body)))
+                .as(body)
+                .isEmpty();
+        assertThat(body).as("An empty array would hide its items' fields").doesNotContain(":[]");
+    }
+
+    /** The published schemas are open, so that clients accept fields that are added later. */
+    private static void forbidOtherFields(JsonNode node) {
+        node.forEach(OpenApiIT::forbidOtherFields);
+        if (node instanceof ObjectNode schema && schema.has("properties")) {
+            schema.put("additionalProperties", false);
+        }
+    }
+
+    private static JsonNode resolve(JsonNode node) {
+        return node.has("$ref") ? document.at(node.get("$ref").asString().substring(1)) : node;
+    }
+
+    private static Stream<Operation> operations() {
+        return document.get("paths")
+                .propertyStream()
+                .flatMap(path -> path.getValue()
+                        .propertyStream()
+                        .map(method -> new Operation(
+                                method.getKey().toUpperCase(Locale.ROOT), path.getKey(), method.getValue())));
+    }
+
+    private record Operation(String method, String pattern, JsonNode spec) {
+        String name() {
+            return method + " " + pattern;
+        }
+
+        HttpRequest.Builder example() {
+            String path = pattern;
+            for (Map.Entry<String, String> value : examplesIn("path").entrySet()) {
+                path = path.replace("{" + value.getKey() + "}", Caller.escape(value.getValue()));
+            }
+            String query = examplesIn("query").entrySet().stream()
+                    .map(value -> value.getKey() + "=" + Caller.escape(value.getValue()))
+                    .collect(Collectors.joining("&", "?", ""));
+            Caller node = (spec.at("/tags/0").asString("").equals("any job") ? otherJob : cluster).node(0);
+            HttpRequest.Builder request = node.request(path + query).method(method, BodyPublishers.noBody());
+            examplesIn("header").forEach(request::header);
+            spec.at("/requestBody/content").forEachEntry((mediaType, body) -> {
+                if (body.has("example")) {
+                    request.header("Content-Type", mediaType)
+                            .method(method, BodyPublishers.ofString(textOf(body.get("example"))));
+                }
+            });
+            return request;
+        }
+
+        private Map<String, String> examplesIn(String place) {
+            return spec.path("parameters")
+                    .valueStream()
+                    .map(OpenApiIT::resolve)
+                    .filter(parameter -> parameter.get("in").asString().equals(place) && parameter.has("example"))
+                    .collect(Collectors.toMap(
+                            parameter -> parameter.get("name").asString(),
+                            parameter -> textOf(parameter.get("example"))));
+        }
+
+        private static String textOf(JsonNode example) {
+            return example.isString() ? example.asString() : example.toString();
+        }
+    }
+}
