@@ -13,6 +13,12 @@
   <description>Benchmarks and an independent answer check, over HTTP only.</description>
 
   <dependencies>
+    <!-- Only for the token and the trust in a cluster's authority. -->
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>dev.windlass</groupId>
       <artifactId>windlass-traffic</artifactId>

@@ -13,6 +13,12 @@
   <description>Records what clients see while nodes fail, and checks it against each promise.</description>
 
   <dependencies>
+    <!-- Only for the token and the trust in a cluster's authority. -->
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

@@ -7,6 +7,7 @@ import dev.windlass.checker.history.HistoryFile;
 import dev.windlass.checker.history.Run;
 import dev.windlass.checker.record.Nodes;
 import dev.windlass.checker.record.Recorder;
+import dev.windlass.client.Login;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -89,6 +90,7 @@ public final class Main {
                             defaultValue = "${sys:windlass.launcher:-windlass}",
                             description = "The windlass command.")
                     String launcher,
+            @Option(names = "--secure", description = "Runs the cluster with TLS and tokens.") boolean secure,
             @Mixin LoadOptions load,
             @Mixin LimitOptions limits)
             throws IOException, InterruptedException {
@@ -105,13 +107,14 @@ public final class Main {
                 "cluster",
                 "--nodes=" + nodeCount,
                 "--port=" + port,
+                "--secure=" + secure,
                 "--window=" + load.window.toMillis() + "ms",
                 "--grace=" + load.grace.toMillis() + "ms",
                 "--clock=" + load.clock.name().toLowerCase(Locale.ROOT));
         try (var cluster = new LocalCluster(start, directory.toAbsolutePath())) {
             Run run = load.run(cluster.urls());
             try (var history = new HistoryFile(file, run);
-                    var nodes = new Nodes(run.urls(), load.timeout, null, history::add)) {
+                    var nodes = new Nodes(run.urls(), load.timeout, cluster.login(), history::add)) {
                 var faults = new Injector(
                         cluster,
                         nodes,
@@ -129,7 +132,7 @@ public final class Main {
     @Command(
             name = "record",
             description = "Loads a running, empty cluster while you inject faults, and checks the history."
-                    + " A bearer token is taken from WINDLASS_TOKEN.")
+                    + " A secured one needs WINDLASS_TOKEN and WINDLASS_CA.")
     int record(
             @Option(
                             names = "--urls",
@@ -149,7 +152,7 @@ public final class Main {
         }
         Run run = load.run(urls);
         try (var history = new HistoryFile(file, run);
-                var nodes = new Nodes(urls, load.timeout, System.getenv("WINDLASS_TOKEN"), history::add)) {
+                var nodes = new Nodes(urls, load.timeout, Login.fromEnvironment(), history::add)) {
             new Recorder(nodes, run, history::add, load.patience).record(load.linksPerSecond, () -> {
                 command.commandLine().getErr().println("The load has begun.");
                 Thread.sleep(load.duration);

@@ -28,6 +28,11 @@ public record ClientOptions(
         return new ClientOptions(null, null, Duration.ofSeconds(5), Duration.ofMinutes(10), _ -> {});
     }
 
+    /** Sets the token and whom to trust. */
+    public ClientOptions withLogin(Login login) {
+        return new ClientOptions(login.token(), login.tls(), attemptTimeout, patience, onRetry);
+    }
+
     public ClientOptions withToken(@Nullable String value) {
         return new ClientOptions(value, tls, attemptTimeout, patience, onRetry);
     }

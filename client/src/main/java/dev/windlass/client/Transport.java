@@ -36,17 +36,15 @@ final class Transport implements AutoCloseable {
 
     private final Nodes nodes;
     private final ClientOptions options;
+    private final Login login;
     private final HttpClient http;
     private volatile boolean closed;
 
     Transport(Nodes nodes, ClientOptions options) {
         this.nodes = nodes;
         this.options = options;
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        if (options.tls() != null) {
-            builder.sslContext(options.tls());
-        }
-        http = builder.build();
+        login = new Login(options.token(), options.tls());
+        http = login.httpClient().build();
     }
 
     /** Returns the reply as a record. One that is cut short is asked for again. */
@@ -115,15 +113,12 @@ final class Transport implements AutoCloseable {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(URI.create(url + call.target())).timeout(timeout.plus(call.hold()));
         call.headers().forEach(request::header);
-        if (options.token() != null) {
-            request.header("Authorization", "Bearer " + options.token());
-        }
         byte[] body = call.body();
         if (body != null) {
             request.POST(BodyPublishers.ofByteArray(body));
         }
         try {
-            return http.send(request.build(), BodyHandlers.ofInputStream());
+            return http.send(login.authorized(request), BodyHandlers.ofInputStream());
         } catch (InterruptedException e) {
             throw WindlassException.interrupted(e);
         }
@@ -152,7 +147,9 @@ final class Transport implements AutoCloseable {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof CertificateException) {
                 throw new WindlassException(
-                        WindlassException.NO_ANSWER, url + " is not trusted: " + cause.getMessage(), failure);
+                        WindlassException.NO_ANSWER,
+                        url + " is not trusted (see WINDLASS_CA): " + cause.getMessage(),
+                        failure);
             }
         }
         return failure instanceof ConnectException ? "cannot connect" : String.valueOf(failure.getMessage());

@@ -87,6 +87,10 @@ public final class WindlassClient implements AutoCloseable {
         transport.json(Call.postJson("/v1/clock", Map.of("mode", "wall")), Object.class);
     }
 
+    public Tokens tokens() {
+        return new Tokens(transport);
+    }
+
     /** Returns the latest published window. If there is none yet, that is a 404. */
     public WindowReader latest() {
         return new WindowReader(transport, transport.json(Call.get("/v1/windows/latest"), Window.class));

@@ -5,6 +5,7 @@ import dev.windlass.cluster.disk.MappedScratch;
 import dev.windlass.cluster.ledgers.BookKeeperLedgers;
 import dev.windlass.cluster.metadata.Voter;
 import dev.windlass.cluster.metadata.ZooKeeperMetadata;
+import dev.windlass.cluster.metadata.ZooKeeperTls;
 import dev.windlass.cluster.network.NettyNetwork;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.platform.ThreadScheduler;
@@ -22,6 +23,7 @@ public final class ClusterPlatform implements AutoCloseable {
     private final Platform platform;
 
     private ClusterPlatform(NodeConfig config) throws IOException, InterruptedException {
+        config.tls().ifPresent(ZooKeeperTls::applyToProcess);
         try {
             own(DataDirectory.open(config));
             MappedScratch scratch = new MappedScratch(config.dataDir().resolve("scratch"));

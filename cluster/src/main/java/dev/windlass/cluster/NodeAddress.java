@@ -1,6 +1,7 @@
 package dev.windlass.cluster;
 
 import java.net.InetSocketAddress;
+import java.net.URI;
 
 /** Where a node's peers reach it: a host name or IP address, and the first of its {@link Port#PER_NODE} ports. */
 public record NodeAddress(String host, int basePort) {
@@ -23,6 +24,11 @@ public record NodeAddress(String host, int basePort) {
     /** Looks the host up now. The result is unresolved if that fails. */
     public InetSocketAddress resolve(Port port) {
         return new InetSocketAddress(host, port(port));
+    }
+
+    /** Returns where clients call the node. */
+    public URI url(boolean tls) {
+        return URI.create((tls ? "https://" : "http://") + hostAndPort(Port.HTTP));
     }
 
     /** Returns {@code host:port}, with an IPv6 address in brackets. */

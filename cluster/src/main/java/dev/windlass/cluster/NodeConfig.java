@@ -4,9 +4,11 @@ import dev.windlass.engine.EngineSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -17,8 +19,9 @@ import java.util.stream.IntStream;
  * @param nodes every node of the cluster, in the same order on all of them
  * @param dataDir holds all that this node stores
  * @param bindAddress the local address on which this node listens
+ * @param tls what this node shows to its peers and asks of them, unless they trust the network
  */
-public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String bindAddress) {
+public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String bindAddress, Optional<NodeTls> tls) {
     private static final String LOOPBACK = "127.0.0.1";
 
     public NodeConfig {
@@ -27,6 +30,11 @@ public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String b
             throw new IllegalArgumentException("There is no node " + id + " in a cluster of " + nodes.size());
         }
         requireSeparatePorts(nodes);
+    }
+
+    /** Describes a node without TLS. */
+    public NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String bindAddress) {
+        this(id, nodes, dataDir, bindAddress, Optional.empty());
     }
 
     /** Describes one node of a cluster on this machine, whose nodes take consecutive ports from {@code firstPort}. */
@@ -56,7 +64,7 @@ public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String b
 
     /** Listens on one of this node's ports. */
     public ServerSocket listen(Port port) throws IOException {
-        ServerSocket listener = new ServerSocket();
+        ServerSocket listener = tls.isPresent() ? tls.get().unboundListener() : new ServerSocket();
         try {
             listener.bind(listenAddress(port));
             return listener;
@@ -64,6 +72,11 @@ public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String b
             listener.close();
             throw cannotListen(port, e);
         }
+    }
+
+    /** Returns a socket with which to call a port that a peer has opened with {@link #listen}. */
+    public Socket unconnectedSocket() throws IOException {
+        return tls.isPresent() ? tls.get().unconnectedSocket() : new Socket();
     }
 
     /** Explains to an operator why one of this node's ports could not be opened. */

@@ -15,7 +15,9 @@ import dev.windlass.server.remote.JobCommands;
 import dev.windlass.server.remote.KafkaCommand;
 import dev.windlass.server.remote.ReadCommands;
 import dev.windlass.server.remote.StatusCommand;
+import dev.windlass.server.remote.TokenCommands;
 import dev.windlass.server.run.RunCommand;
+import dev.windlass.server.security.CredentialsCommand;
 import dev.windlass.server.text.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -61,6 +63,8 @@ import picocli.CommandLine.TypeConversionException;
             ClockCommands.GoLive.class,
             JobCommands.Cancel.class,
             JobCommands.Resume.class,
+            CredentialsCommand.class,
+            TokenCommands.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

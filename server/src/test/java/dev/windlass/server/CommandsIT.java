@@ -127,10 +127,10 @@ class CommandsIT {
     }
 
     @Test
-    void listeningBeyondLoopbackMustBeAskedFor() throws IOException {
+    void listeningBeyondLoopbackNeedsCredentials() throws IOException {
         assertThat(Launch.start(directory, "node", "--id=0", "--nodes=localhost", "--data=one", "--bind=0.0.0.0")
                         .failure())
-                .contains("--unprotected");
+                .contains("needs TLS and tokens", "--credentials");
     }
 
     @Test

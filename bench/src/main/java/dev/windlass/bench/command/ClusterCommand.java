@@ -9,6 +9,7 @@ import dev.windlass.bench.load.Batches;
 import dev.windlass.bench.run.LocalCluster;
 import dev.windlass.bench.run.Run;
 import dev.windlass.bench.run.Target;
+import dev.windlass.client.Login;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -34,7 +35,7 @@ abstract class ClusterCommand implements Callable<Integer> {
     @Option(
             names = "--url",
             split = ",",
-            description = "The nodes of a running cluster. Any token is read from WINDLASS_TOKEN.")
+            description = "The nodes of a running cluster. A secured one needs WINDLASS_TOKEN and WINDLASS_CA.")
     @Nullable
     List<URI> urls;
 
@@ -74,7 +75,7 @@ abstract class ClusterCommand implements Callable<Integer> {
         // Bad options are refused before a cluster is started.
         var _ = traffic.batches(0);
         if (urls != null) {
-            executeOn(new Target(urls, List.of()));
+            executeOn(new Target(urls, List.of(), Login.fromEnvironment()));
         } else if (clusterDirectory != null) {
             executeOn(Target.read(clusterDirectory));
         } else {
@@ -88,7 +89,7 @@ abstract class ClusterCommand implements Callable<Integer> {
     private void executeOn(Target target) throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         PrintWriter progress = spec.commandLine().getErr();
-        try (Nodes nodes = new Nodes(target.urls(), System.getenv("WINDLASS_TOKEN"), patience)) {
+        try (Nodes nodes = new Nodes(target.urls(), target.login(), patience)) {
             ClusterClient cluster = new ClusterClient(nodes);
             execute(startMs -> {
                 Batches batches = traffic.batches(startMs);

@@ -1,5 +1,6 @@
 package dev.windlass.bench.http;
 
+import dev.windlass.client.Login;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -8,7 +9,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /** The nodes of a cluster. Spreads calls over them, and repeats each on the next node until one answers. */
 public final class Nodes implements AutoCloseable {
@@ -16,13 +16,10 @@ public final class Nodes implements AutoCloseable {
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
 
     private final List<URI> urls;
-    private final @Nullable String token;
+    private final Login login;
     private final Duration patience;
     private final AtomicInteger turn = new AtomicInteger();
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(2))
-            .build();
+    private final HttpClient http;
 
     /** One try of a call. An {@link IOException} means that there is no answer yet. */
     interface Attempt<T> {
@@ -36,9 +33,10 @@ public final class Nodes implements AutoCloseable {
         }
     }
 
-    public Nodes(List<URI> urls, @Nullable String token, Duration patience) {
+    public Nodes(List<URI> urls, Login login, Duration patience) {
         this.urls = List.copyOf(urls);
-        this.token = token;
+        this.login = login;
+        this.http = login.httpClient().connectTimeout(Duration.ofSeconds(2)).build();
         this.patience = patience;
     }
 
@@ -71,10 +69,7 @@ public final class Nodes implements AutoCloseable {
 
     <T> HttpResponse<T> send(HttpRequest.Builder request, HttpResponse.BodyHandler<T> body)
             throws IOException, InterruptedException {
-        if (token != null) {
-            request.header("Authorization", "Bearer " + token);
-        }
-        return http.send(request.build(), body);
+        return http.send(login.authorized(request), body);
     }
 
     /** Throws unless the call succeeded: a {@link Refusal} if the call may be repeated, and otherwise a failure. */

@@ -1,5 +1,6 @@
 package dev.windlass.bench.run;
 
+import dev.windlass.client.Login;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -11,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Where a cluster's nodes answer, and their process ids if they run on this machine. */
-public record Target(List<URI> urls, List<Long> pids) {
+public record Target(List<URI> urls, List<Long> pids, Login login) {
     static final String CLUSTER_FILE = "cluster.json";
 
     /** Reads the folder of {@code windlass cluster}. */
@@ -23,7 +24,8 @@ public record Target(List<URI> urls, List<Long> pids) {
                 nodes.valueStream()
                         .map(node -> URI.create(node.required("url").asString()))
                         .toList(),
-                nodes.valueStream().map(node -> node.required("pid").asLong()).toList());
+                nodes.valueStream().map(node -> node.required("pid").asLong()).toList(),
+                Login.toLocalCluster(directory));
     }
 
     /** Returns the resident memory of the nodes that this machine shows, which only Linux does. */

@@ -1,6 +1,7 @@
 package dev.windlass.checker.faults;
 
 import dev.windlass.checker.record.Clock;
+import dev.windlass.client.Login;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
@@ -22,6 +23,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private record Node(URI url, Path data, List<String> command) {}
 
+    private final Path root;
     private final Path logs;
     private final Process launcher;
     private final List<Node> nodes = new ArrayList<>();
@@ -30,14 +32,14 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Runs {@code command} with {@code --data} under {@code directory}, where the processes' output goes too. */
     public LocalCluster(List<String> command, Path directory) throws IOException, InterruptedException {
-        Path data = directory.resolve("cluster");
+        root = directory.resolve("cluster");
         logs = Files.createDirectories(directory.resolve("logs"));
         var arguments = new ArrayList<>(command);
-        arguments.addAll(List.of("--data", data.toString()));
+        arguments.addAll(List.of("--data", root.toString()));
         launcher = spawn(arguments, "cluster.log");
         Runtime.getRuntime().addShutdownHook(onExit);
         try {
-            adoptNodes(data.resolve("cluster.json"));
+            adoptNodes(root.resolve("cluster.json"));
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;
@@ -67,6 +69,10 @@ public final class LocalCluster implements AutoCloseable {
 
     public List<URI> urls() {
         return nodes.stream().map(Node::url).toList();
+    }
+
+    public Login login() throws IOException {
+        return Login.toLocalCluster(root);
     }
 
     Path data(int node) {

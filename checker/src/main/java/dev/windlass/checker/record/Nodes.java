@@ -2,6 +2,7 @@ package dev.windlass.checker.record;
 
 import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Event;
+import dev.windlass.client.Login;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,7 +17,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.io.IOUtils;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -55,15 +55,15 @@ public final class Nodes implements AutoCloseable {
 
     private final List<URI> urls;
     private final Duration timeout;
-    private final @Nullable String token;
+    private final Login login;
     private final Consumer<Event> history;
-    private final HttpClient client =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient client;
 
-    public Nodes(List<URI> urls, Duration timeout, @Nullable String token, Consumer<Event> history) {
+    public Nodes(List<URI> urls, Duration timeout, Login login, Consumer<Event> history) {
         this.urls = urls;
         this.timeout = timeout;
-        this.token = token;
+        this.login = login;
+        this.client = login.httpClient().build();
         this.history = history;
     }
 
@@ -110,11 +110,9 @@ public final class Nodes implements AutoCloseable {
                 .copy()
                 .uri(urls.get(node).resolve(request.path()))
                 .timeout(limit);
-        if (token != null) {
-            builder.header("Authorization", "Bearer " + token);
-        }
         long startUs = Clock.nowUs();
-        HttpResponse<InputStream> response = client.send(builder.build(), HttpResponse.BodyHandlers.ofInputStream());
+        HttpResponse<InputStream> response =
+                client.send(login.authorized(builder), HttpResponse.BodyHandlers.ofInputStream());
         try {
             var reply = new Reply(node, startUs, response, limit);
             if (reply.status() == 429 || reply.status() == 503) {

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.record.Nodes.Request;
+import dev.windlass.client.Login;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -74,7 +75,7 @@ class NodesTest {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", node);
         server.start();
         URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-        try (var nodes = new Nodes(List.of(url), timeout, null, history::add)) {
+        try (var nodes = new Nodes(List.of(url), timeout, Login.NONE, history::add)) {
             return nodes.ask(0, Request.get("/v1/labels"), Replies::labels);
         } finally {
             server.stop(0);

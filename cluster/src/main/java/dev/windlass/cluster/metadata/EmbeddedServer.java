@@ -57,9 +57,13 @@ final class EmbeddedServer extends QuorumPeer {
         server.setQuorumVerifier(new QuorumMaj(members(config)), false);
         server.setQuorumListenOnAllIPs(clientAddress.getAddress().isAnyLocalAddress());
         server.initConfigInZKDatabase();
-        NIOServerCnxnFactory connections = new NIOServerCnxnFactory();
-        connections.configure(clientAddress, UNLIMITED_CONNECTIONS, CONNECTION_BACKLOG, false);
-        server.setCnxnFactory(connections);
+        if (config.tls().isPresent()) {
+            ZooKeeperTls.applyTo(server, clientAddress, UNLIMITED_CONNECTIONS, CONNECTION_BACKLOG);
+        } else {
+            NIOServerCnxnFactory connections = new NIOServerCnxnFactory();
+            connections.configure(clientAddress, UNLIMITED_CONNECTIONS, CONNECTION_BACKLOG, false);
+            server.setCnxnFactory(connections);
+        }
         server.initialize();
         server.start();
         return server;

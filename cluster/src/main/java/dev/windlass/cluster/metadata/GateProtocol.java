@@ -30,7 +30,7 @@ final class GateProtocol {
     private GateProtocol() {}
 
     static Standing askStanding(NodeConfig config, int voter) throws IOException {
-        try (Socket socket = new Socket()) {
+        try (Socket socket = config.unconnectedSocket()) {
             DataInputStream in = ask(socket, config, voter, STANDING, STANDING_TIMEOUT_MILLIS);
             return new Standing(voter, in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
         }
@@ -39,7 +39,7 @@ final class GateProtocol {
     /** Copies a voter's snapshot and logs. They may be changing, so only reading the copy shows how much it holds. */
     static void copyHistory(NodeConfig config, int voter, Path directory) throws IOException {
         DurableFiles.createDirectories(directory);
-        try (Socket socket = new Socket()) {
+        try (Socket socket = config.unconnectedSocket()) {
             DataInputStream in = ask(socket, config, voter, HISTORY, TRANSFER_TIMEOUT_MILLIS);
             for (int files = in.readInt(); files > 0; files--) {
                 String name = in.readUTF();

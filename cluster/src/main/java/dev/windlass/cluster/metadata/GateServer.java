@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLHandshakeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +68,7 @@ final class GateServer implements Closeable {
     private void answer(Socket socket) {
         try (socket) {
             GateProtocol.answer(socket, config, standing, history);
-        } catch (ProtocolException e) {
+        } catch (ProtocolException | SSLHandshakeException e) {
             refusals.warn("The boot gate refused " + socket.getRemoteSocketAddress() + ": " + e.getMessage());
         } catch (IOException e) {
             LOG.debug("A conversation at the boot gate broke off, and the other side will ask again", e);

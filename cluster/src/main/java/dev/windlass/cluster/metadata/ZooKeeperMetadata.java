@@ -38,8 +38,9 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     public void awaitQuorum() throws InterruptedException {
         RareLog progress = RareLog.afterAWhile(LOG);
         while (!commitBarrier()) {
-            progress.info("Node %d waits for a quorum of the voters at %s"
-                    .formatted(config.id(), config.zooKeeperConnectString()));
+            progress.info(
+                    "Node %d waits for a quorum of the voters at %s, which must share its certificate authority, if any"
+                            .formatted(config.id(), config.zooKeeperConnectString()));
         }
     }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of one connection. It copies bytes once, straight into the array that the receiver is given. */
@@ -61,8 +62,11 @@ final class FrameReader extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        // A broken connection is the usual sign of a node that has died.
-        if (!(cause instanceof IOException)) {
+        if (cause.getCause() instanceof SSLException refusal) {
+            log.warn("Node %d closed a connection from %s, which failed at TLS: %s"
+                    .formatted(config.id(), context.channel().remoteAddress(), refusal.getMessage()));
+        } else if (!(cause instanceof IOException)) {
+            // A broken connection is only the usual sign of a node that has died.
             log.warn("Node " + config.id() + " failed on a frame from node " + sender + ": " + cause);
         }
         refused = true;

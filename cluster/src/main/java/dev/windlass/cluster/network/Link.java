@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -98,6 +99,7 @@ final class Link {
 
     private void onConnected(Channel open) {
         channel = open;
+        config.tls().ifPresent(tls -> open.pipeline().addFirst(new SslHandler(tls.connectingEngine())));
         open.closeFuture().addListener(_ -> onClosed());
         open.writeAndFlush(Unpooled.wrappedBuffer(Greeting.of(config, peer, Port.ENGINE)), open.voidPromise());
         write(open);

@@ -7,6 +7,7 @@ import dev.windlass.engine.platform.Network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        config.tls()
+                                .ifPresent(tls -> channel.pipeline().addLast(new SslHandler(tls.acceptingEngine())));
                         channel.pipeline().addLast(new FrameReader(config, current, log));
                     }
                 })

@@ -1,6 +1,5 @@
 package dev.windlass.server.endpoints;
 
-import dev.windlass.cluster.Port;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
@@ -85,7 +84,11 @@ record Control(Backend backend) {
     }
 
     private Member member(NodeStatus node) {
-        String url = "http://" + backend.node().nodes().get(node.id()).hostAndPort(Port.HTTP);
+        String url = backend.node()
+                .nodes()
+                .get(node.id())
+                .url(backend.node().tls().isPresent())
+                .toString();
         return new Member(node.id(), node.state(), url, node.partitions(), node.detail());
     }
 }

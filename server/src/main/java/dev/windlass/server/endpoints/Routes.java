@@ -1,17 +1,25 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.http.Access.ADMIN;
+import static dev.windlass.server.http.Access.ANY_ROLE;
+import static dev.windlass.server.http.Access.INGEST;
+import static dev.windlass.server.http.Access.PUBLIC;
+import static dev.windlass.server.http.Access.READ;
+
 import dev.windlass.engine.EngineException;
+import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.http.Route.Endpoint;
 import java.util.List;
 
-/** Every call of the HTTP interface, with the share of the node that it may take. */
+/** Every call of the HTTP interface, with who may make it and the share of the node that it may take. */
 public final class Routes {
     private static final int MAX_WRITES = 512;
     private static final int MAX_READS = 512;
     private static final int MAX_CONTROLS = 256;
+    private static final int MAX_PAGES = 64;
     private static final int MAX_WAITS = 1_024;
 
     /** An export holds several pages of a few megabytes, and all together should stay under a quarter of the heap. */
@@ -28,6 +36,7 @@ public final class Routes {
         Lane writes = new Lane("batches of links", MAX_WRITES, heapBytes / 8, backend::notePushBack);
         Lane reads = new Lane("reads", MAX_READS, heapBytes / 16);
         Lane controls = new Lane("status and clock calls", MAX_CONTROLS, CONTROL_BYTES);
+        Lane pages = new Lane("files of the console", MAX_PAGES, 0);
         Lane waits = new Lane("calls that wait for windows", MAX_WAITS, 0);
         Lane exports = new Lane("exports", Math.clamp(heapBytes / HEAP_BYTES_PER_EXPORT, MIN_EXPORTS, MAX_EXPORTS), 0);
 
@@ -38,40 +47,40 @@ public final class Routes {
         Jobs jobs = new Jobs(backend);
         Exports export = new Exports(backend);
         return List.of(
-                get("/", reads, Pages::console),
-                get("/console/{file}", reads, Pages::consoleFile),
-                get("/openapi.json", reads, Pages::openApi),
-                get("/metrics", controls, control::metrics),
-                post("/v1/links", writes, new Ingest(backend)::links),
-                post("/v1/records", writes, new Ingest(backend)::records),
-                get("/v1/job", controls, jobs::describe),
-                post("/v1/job/cancel", controls, jobs::cancel),
-                post("/v1/job/resume", controls, jobs::resume),
-                get("/v1/stores/{store}", exports, jobs::export),
-                get("/v1/stores/{store}/entry", reads, jobs::entry),
-                post("/v1/watermark", controls, control::watermark),
-                post("/v1/clock", controls, control::clock),
-                get("/v1/status", controls, control::status),
-                get("/v1/windows/latest", waits, windows::latest),
-                get("/v1/windows/{window}", waits, windows::numbered),
-                get("/v1/events", waits, new Events(backend, windows)::stream),
-                get("/v1/accounts/{account}", reads, accounts::one),
-                post("/v1/lookup", reads, accounts::lookup),
-                get("/v1/components", reads, rings::top),
-                get("/v1/components/{account}/members", reads, rings::members),
-                get("/v1/components/{account}/history", reads, rings::history),
-                get("/v1/path", reads, rings::path),
-                get("/v1/labels", exports, export::labels),
-                get("/v1/windows/{window}/links", exports, export::links),
-                get("/v1/windows/{window}/merges", exports, export::merges));
+                get("/", PUBLIC, pages, Pages::console),
+                get("/console/{file}", PUBLIC, pages, Pages::consoleFile),
+                get("/openapi.json", PUBLIC, pages, Pages::openApi),
+                get("/metrics", ANY_ROLE, controls, control::metrics),
+                post("/v1/links", INGEST, writes, new Ingest(backend)::links),
+                post("/v1/records", INGEST, writes, new Ingest(backend)::records),
+                get("/v1/job", ANY_ROLE, controls, jobs::describe),
+                post("/v1/job/cancel", ADMIN, controls, jobs::cancel),
+                post("/v1/job/resume", ADMIN, controls, jobs::resume),
+                get("/v1/stores/{store}", READ, exports, jobs::export),
+                get("/v1/stores/{store}/entry", READ, reads, jobs::entry),
+                post("/v1/watermark", INGEST, controls, control::watermark),
+                post("/v1/clock", ADMIN, controls, control::clock),
+                get("/v1/status", ANY_ROLE, controls, control::status),
+                get("/v1/windows/latest", ANY_ROLE, waits, windows::latest),
+                get("/v1/windows/{window}", ANY_ROLE, waits, windows::numbered),
+                get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream),
+                get("/v1/accounts/{account}", READ, reads, accounts::one),
+                post("/v1/lookup", READ, reads, accounts::lookup),
+                get("/v1/components", READ, reads, rings::top),
+                get("/v1/components/{account}/members", READ, reads, rings::members),
+                get("/v1/components/{account}/history", READ, reads, rings::history),
+                get("/v1/path", READ, reads, rings::path),
+                get("/v1/labels", READ, exports, export::labels),
+                get("/v1/windows/{window}/links", READ, exports, export::links),
+                get("/v1/windows/{window}/merges", READ, exports, export::merges));
     }
 
-    private static Route get(String pattern, Lane lane, Endpoint endpoint) {
-        return new Route("GET", pattern, lane, withProblems(endpoint));
+    private static Route get(String pattern, Access access, Lane lane, Endpoint endpoint) {
+        return new Route("GET", pattern, access, lane, withProblems(endpoint));
     }
 
-    private static Route post(String pattern, Lane lane, Endpoint endpoint) {
-        return new Route("POST", pattern, lane, withProblems(endpoint));
+    private static Route post(String pattern, Access access, Lane lane, Endpoint endpoint) {
+        return new Route("POST", pattern, access, lane, withProblems(endpoint));
     }
 
     private static Endpoint withProblems(Endpoint endpoint) {

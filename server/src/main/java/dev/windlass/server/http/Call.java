@@ -26,11 +26,13 @@ public final class Call {
     private final Request request;
     private final String encodedArgument;
     private final Lane.Pass pass;
+    private final Guard.Visit visit;
 
-    Call(Request request, String encodedArgument, Lane.Pass pass) {
+    Call(Request request, String encodedArgument, Lane.Pass pass, Guard.Visit visit) {
         this.request = request;
         this.encodedArgument = encodedArgument;
         this.pass = pass;
+        this.visit = visit;
     }
 
     /** Returns the segment of the path that stands for the route's placeholder. */
@@ -71,6 +73,7 @@ public final class Call {
     /** Reads a body that is a JSON object, and returns what {@code reader} makes of the value of one field. */
     public <T> T jsonField(String name, Function<JsonParser, T> reader) {
         byte[] body = body(JSON_MEMORY_FACTOR);
+        visit.onJsonBody(body);
         return Problem.onBadInput(() -> {
             List<T> found = new ArrayList<>();
             Json.readObject(body, 0, body.length, (field, value) -> {

@@ -4,15 +4,20 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.DetectorConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** Serves a list of routes over HTTP/1.1. */
@@ -29,7 +34,7 @@ public final class HttpServer implements AutoCloseable {
     private final Server server;
     private final ServerConnector connector;
 
-    private HttpServer(List<Route> routes, Set<String> hostNames) {
+    private HttpServer(List<Route> routes, Set<String> hostNames, Optional<SSLContext> tls, Guard guard) {
         // Platform threads, because the operating system pre-empts them. On virtual threads, decoding large bodies
         // would keep the engine's heartbeats off the carriers.
         int laneThreads = routes.stream()
@@ -49,11 +54,12 @@ public final class HttpServer implements AutoCloseable {
         http.setUriCompliance(UriCompliance.UNSAFE);
 
         connector = new ServerConnector(server, 1, 1, new HttpConnectionFactory(http));
+        tls.ifPresent(this::useTls);
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
         connector.setIdleTimeout(Bodies.MAX_TIME.toMillis());
         server.addConnector(connector);
         server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
-        server.setHandler(new Router(routes, new SiteGuard(hostNames)));
+        server.setHandler(new Router(routes, new SiteGuard(hostNames, tls.isPresent()), guard));
         server.setErrorHandler(Router::refuseMalformed);
     }
 
@@ -64,11 +70,18 @@ public final class HttpServer implements AutoCloseable {
      * @throws IOException if the address cannot be bound
      */
     public static HttpServer start(
-            InetSocketAddress address, List<String> hostNames, List<Route> routes, RequestObserver observer)
+            InetSocketAddress address,
+            List<String> hostNames,
+            List<Route> routes,
+            Optional<SSLContext> tls,
+            Guard guard,
+            RequestObserver observer)
             throws IOException {
         HttpServer http = new HttpServer(
                 routes,
-                hostNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toSet()));
+                hostNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toSet()),
+                tls,
+                guard);
         http.server.setRequestLog((request, response) -> observer.answered(
                 Router.routeOf(request), response.getStatus(), System.nanoTime() - request.getBeginNanoTime()));
         http.connector.setHost(address.getHostString());
@@ -85,5 +98,15 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         LifeCycle.stop(server);
+    }
+
+    /** Plain HTTP is still understood, but only so that {@link SiteGuard} can say why it is refused. */
+    private void useTls(SSLContext context) {
+        SslContextFactory.Server keys = new SslContextFactory.Server();
+        keys.setSslContext(context);
+        SslConnectionFactory tls = new SslConnectionFactory(keys, connector.getDefaultProtocol());
+        // That would check each Host against the certificate, which is the client's business.
+        tls.setEnsureSecureRequestCustomizer(false);
+        connector.addFirstConnectionFactory(new DetectorConnectionFactory(tls));
     }
 }

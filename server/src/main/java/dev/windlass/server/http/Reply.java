@@ -21,11 +21,13 @@ public final class Reply {
     private static final int SEND_FROM_BYTES = 32 << 10;
 
     private final Response response;
+    private final Guard.Visit visit;
     private byte[] unsent = {};
     private int unsentSize;
 
-    Reply(Response response) {
+    Reply(Response response, Guard.Visit visit) {
         this.response = response;
+        this.visit = visit;
     }
 
     public void header(String name, String value) {
@@ -68,6 +70,7 @@ public final class Reply {
     }
 
     private void send(boolean last) throws IOException {
+        visit.beforeSending();
         Content.Sink.write(response, last, ByteBuffer.wrap(unsent, 0, unsentSize));
         unsentSize = 0;
     }

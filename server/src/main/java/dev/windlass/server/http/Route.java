@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param pattern a path, of which one segment may be a {@code {placeholder}}
  */
-public record Route(String method, String pattern, Lane lane, Endpoint endpoint) {
+public record Route(String method, String pattern, Access access, Lane lane, Endpoint endpoint) {
     /** Answers a request on a thread of its own, which it may block. It refuses by throwing a {@link Problem}. */
     @FunctionalInterface
     public interface Endpoint {

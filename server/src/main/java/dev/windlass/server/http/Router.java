@@ -26,10 +26,12 @@ final class Router extends Handler.Abstract {
     private static final int RETRY_AFTER_SECONDS = 1;
 
     private final List<Route> routes;
-    private final SiteGuard guard;
+    private final SiteGuard sites;
+    private final Guard guard;
 
-    Router(List<Route> routes, SiteGuard guard) {
+    Router(List<Route> routes, SiteGuard sites, Guard guard) {
         this.routes = routes;
+        this.sites = sites;
         this.guard = guard;
     }
 
@@ -71,19 +73,33 @@ final class Router extends Handler.Abstract {
     }
 
     private void dispatch(Request request, Response response) throws IOException, InterruptedException {
-        guard.check(request);
+        sites.check(request);
         List<String> path = Route.segments(path(request));
         Route route = routes.stream()
                 .filter(candidate -> candidate.method().equals(request.getMethod()) && candidate.matches(path))
                 .findFirst()
                 .orElseThrow(() -> noRoute(request));
         request.setAttribute(Route.class.getName(), route);
+        Guard.Visit visit = guard.admit(arrival(request, route));
         try (Lane.Pass pass = route.lane().enter()) {
             addCommonHeaders(response);
-            Reply reply = new Reply(response);
-            route.endpoint().answer(new Call(request, route.argument(path), pass), reply);
+            Reply reply = new Reply(response, visit);
+            route.endpoint().answer(new Call(request, route.argument(path), pass, visit), reply);
             reply.end();
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            visit.onFailure(e instanceof Problem problem ? problem.status() : null);
+            throw e;
         }
+    }
+
+    private static Guard.Arrival arrival(Request request, Route route) {
+        return new Guard.Arrival(
+                route.access(),
+                Request.getRemoteAddr(request),
+                request.getMethod(),
+                request.getHttpURI().getPathQuery(),
+                request.getHeaders().get(HttpHeader.AUTHORIZATION),
+                request.getHeaders().get("Idempotency-Key"));
     }
 
     private Problem noRoute(Request request) {
@@ -112,6 +128,7 @@ final class Router extends Handler.Abstract {
         }
         response.reset();
         switch (problem.status()) {
+            case HttpStatus.UNAUTHORIZED_401 -> response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
             case HttpStatus.METHOD_NOT_ALLOWED_405 ->
                 response.getHeaders().put(HttpHeader.ALLOW, allowedMethods(request));
             case HttpStatus.REQUEST_TIMEOUT_408, HttpStatus.PAYLOAD_TOO_LARGE_413 ->

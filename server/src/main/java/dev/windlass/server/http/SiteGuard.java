@@ -14,10 +14,13 @@ import org.eclipse.jetty.server.Request;
  *
  * @param hostNames the names, in lower case, under which the node may be called besides {@code localhost} and numbers
  */
-record SiteGuard(Set<String> hostNames) {
+record SiteGuard(Set<String> hostNames, boolean tls) {
     private static final Pattern IP_ADDRESS = Pattern.compile("[0-9.]+|\\[[0-9a-f:.]+]");
 
     void check(Request request) {
+        if (tls && !request.getConnectionMetaData().isSecure()) {
+            throw Problem.badRequest("This node takes only https://. Any token in this request was sent in the clear");
+        }
         // A site can point its own name at this node, and its pages then count as the node's own. It cannot do that
         // with an address.
         String host = Request.getServerName(request).toLowerCase(Locale.ROOT);
@@ -26,7 +29,7 @@ record SiteGuard(Set<String> hostNames) {
         }
         HttpFields headers = request.getHeaders();
         String origin = headers.get(HttpHeader.ORIGIN);
-        if (origin != null && !origin.equalsIgnoreCase("http://" + headers.get(HttpHeader.HOST))) {
+        if (origin != null && !origin.equalsIgnoreCase((tls ? "https://" : "http://") + headers.get(HttpHeader.HOST))) {
             throw forbidden("Requests from the Origin " + Excerpts.quote(origin) + " are not allowed");
         }
         // Images, scripts and frames are fetched with no Origin, and would tell a page a 200 from a 404.

@@ -7,6 +7,7 @@ import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.node.SettingsOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,6 +43,9 @@ public final class ClusterCommand implements Callable<Integer> {
             description = "Node I takes 10 ports from P + 10 I, and serves HTTP on the first. Default: 7400.")
     private @Nullable Integer port;
 
+    @Option(names = "--secure", description = "Uses TLS and tokens, from now on. They are made in DIR/credentials.")
+    private boolean secure;
+
     @Mixin
     private SettingsOptions options = new SettingsOptions();
 
@@ -55,7 +59,11 @@ public final class ClusterCommand implements Callable<Integer> {
             // Before the settings are stored, so that a mistake in the job's name does not become the cluster's.
             settings.job().load();
             int firstPort = port != null ? port : directory.readFirstPort().orElse(NodeCommand.DEFAULT_PORT);
-            LocalCluster cluster = new LocalCluster(directory, settings, firstPort);
+            LocalCluster cluster = new LocalCluster(
+                    directory,
+                    settings,
+                    firstPort,
+                    secure || Files.exists(directory.credentials().root()));
             cluster.stopAtExit(() -> {});
             cluster.start();
             System.err.printf(

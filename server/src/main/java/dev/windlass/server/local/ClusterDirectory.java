@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.node.Settings;
+import dev.windlass.server.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,11 @@ record ClusterDirectory(Path root) {
 
     Path supervisorPidFile() {
         return root.resolve("run", "cluster.pid");
+    }
+
+    /** The cluster is secured if this folder exists. */
+    Credentials credentials() {
+        return new Credentials(root.resolve("credentials"));
     }
 
     Path listing() {

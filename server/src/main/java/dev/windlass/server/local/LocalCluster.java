@@ -1,6 +1,7 @@
 package dev.windlass.server.local;
 
 import dev.windlass.client.ClientOptions;
+import dev.windlass.client.Login;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
@@ -12,9 +13,11 @@ import dev.windlass.server.CommandFailure;
 import dev.windlass.server.local.ClusterDirectory.NodeEntry;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
+import dev.windlass.server.security.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -42,12 +45,14 @@ final class LocalCluster {
     private final ClusterDirectory directory;
     private final Settings settings;
     private final List<NodeAddress> addresses;
+    private final boolean secure;
     private final List<Process> started = new ArrayList<>();
     private volatile boolean stopped;
 
-    LocalCluster(ClusterDirectory directory, Settings settings, int firstPort) {
+    LocalCluster(ClusterDirectory directory, Settings settings, int firstPort, boolean secure) {
         this.directory = directory;
         this.settings = settings;
+        this.secure = secure;
         this.addresses = CommandFailure.onBadInput(() -> addresses(settings.nodes(), firstPort));
     }
 
@@ -66,9 +71,7 @@ final class LocalCluster {
     }
 
     List<URI> urls() {
-        return addresses.stream()
-                .map(node -> URI.create("http://" + node.hostAndPort(Port.HTTP)))
-                .toList();
+        return addresses.stream().map(node -> node.url(secure)).toList();
     }
 
     /** Starts the nodes and lists them in {@code cluster.json}. The caller holds the supervisor's pid file. */
@@ -88,6 +91,9 @@ final class LocalCluster {
         DurableFiles.createDirectories(directory.log(0).resolveSibling(""));
         directory.writeSettings(settings);
         directory.writeFirstPort(firstPort);
+        if (secure) {
+            directory.credentials().issue(List.of(host()), List.of(), Duration.ofDays(Credentials.DEFAULT_DAYS));
+        }
         List<NodeEntry> entries = new ArrayList<>();
         for (int id = 0; id < settings.nodes(); id++) {
             entries.add(startNode(id));
@@ -96,9 +102,10 @@ final class LocalCluster {
     }
 
     /** Waits until all nodes are up and take links, and returns true, or until one has ended, and returns false. */
-    boolean awaitReady() throws InterruptedException {
-        try (WindlassClient client =
-                new WindlassClient(urls(), ClientOptions.defaults().withPatience(READY_POLL))) {
+    boolean awaitReady() throws IOException, InterruptedException {
+        ClientOptions options =
+                ClientOptions.defaults().withPatience(READY_POLL).withLogin(Login.toLocalCluster(directory.root()));
+        try (WindlassClient client = new WindlassClient(urls(), options)) {
             while (!isReady(client)) {
                 if (!started.stream().allMatch(Process::isAlive)) {
                     return false;
@@ -135,7 +142,10 @@ final class LocalCluster {
         try {
             Status status = client.status();
             return status.ready() && status.nodes().stream().allMatch(node -> "up".equals(node.state()));
-        } catch (WindlassException _) {
+        } catch (WindlassException e) {
+            if (e.status() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+                throw new CommandFailure("credentials/admin.token has been revoked. Delete it to get a new one.", e);
+            }
             return false;
         }
     }
@@ -181,8 +191,16 @@ final class LocalCluster {
         command.addAll(List.of("--data", directory.data(id).toString()));
         command.addAll(List.of("--log", directory.log(id).toString()));
         command.addAll(List.of("--pid-file", directory.pidFile(id).toString()));
+        if (secure) {
+            command.addAll(List.of(
+                    "--credentials", directory.credentials().folderOf(host()).toString()));
+        }
         command.addAll(settings.arguments());
         return command;
+    }
+
+    private String host() {
+        return addresses.getFirst().host();
     }
 
     /** Uses SIGKILL, which also ends a paused process. A node has nothing to save first. */

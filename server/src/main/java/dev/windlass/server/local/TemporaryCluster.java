@@ -38,7 +38,7 @@ public final class TemporaryCluster implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("No free ports were found"));
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-run-"));
-        LocalCluster cluster = new LocalCluster(directory, settings, firstPort);
+        LocalCluster cluster = new LocalCluster(directory, settings, firstPort, /* secure= */ false);
         cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));
         cluster.start();
         if (!cluster.awaitReady()) {

@@ -6,6 +6,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.cluster.ClusterPlatform;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
@@ -14,7 +15,10 @@ import dev.windlass.engine.platform.Platform;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Routes;
+import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
+import dev.windlass.server.http.Route;
+import dev.windlass.server.security.NodeSecurity;
 import dev.windlass.server.text.Numbers;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -27,6 +31,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -44,6 +49,10 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** The engine's control code runs on virtual threads, which must not all wait for one carrier on a small machine. */
     private static final int MIN_CARRIERS = 4;
+
+    @Mixin
+    @SuppressWarnings("UnusedVariable") // It fills in the other options.
+    private ConfigFile configFile = new ConfigFile();
 
     @Option(names = "--id", required = true, paramLabel = "N", description = "This node's place in --nodes, from 0.")
     private int id;
@@ -63,8 +72,15 @@ public final class NodeCommand implements Callable<Integer> {
     private String bind = "127.0.0.1";
 
     @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = "This host's folder from 'windlass credentials'. Turns on TLS, tokens and the audit log.")
+    private @Nullable Path credentials;
+
+    @Option(
             names = "--unprotected",
-            description = "Allows --bind beyond loopback. Whoever can reach the ports can read and change everything.")
+            description =
+                    "Allows --bind beyond loopback without --credentials. Whoever can reach the ports can read and change everything.")
     private boolean unprotected;
 
     @Option(
@@ -93,40 +109,56 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        NodeConfig config = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
+        NodeConfig plain = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
         Settings settings = CommandFailure.onBadInput(() -> options.forNewCluster(nodes.size()));
-        requireSafeAddress(config);
+        requireSafeAddress(plain);
+        Optional<NodeSecurity> security = credentials == null
+                ? Optional.empty()
+                : Optional.of(new NodeSecurity(credentials, plain.self().host()));
+        NodeConfig config = new NodeConfig(id, nodes, data, bind, security.map(NodeSecurity::tls));
         try (PidFile _ = pidFile == null ? null : PidFile.claim(pidFile, "Node " + id)) {
             if (log != null) {
                 Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
                 System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
             }
-            start(config, settings);
+            start(config, settings, security);
             new CountDownLatch(1).await();
         }
         return 0;
     }
 
-    private void start(NodeConfig config, Settings settings) throws IOException, InterruptedException {
+    private void start(NodeConfig config, Settings settings, Optional<NodeSecurity> security)
+            throws IOException, InterruptedException {
         VirtualThreadSchedulerMXBean carriers = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
         carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
 
         EngineSettings engineSettings = settings.forEngine();
         JobPlan plan = settings.job().load();
         Backend backend = new Backend(config, engineSettings, settings.job(), plan);
-        serveHttp(config, backend);
+        serveHttp(config, backend, security);
         Platform platform = ClusterPlatform.start(config).platform();
         settings.requireCompatibleWith(SettingsRegister.firstSettings(platform.metadata(), settings));
+        if (security.isPresent()) {
+            security.get().start(platform.metadata(), data.resolve("audit"));
+        }
         backend.attach(Node.start(id, engineSettings, Tuning.defaults(), plan, platform));
     }
 
-    private void serveHttp(NodeConfig config, Backend backend) {
+    private void serveHttp(NodeConfig config, Backend backend, Optional<NodeSecurity> security) {
+        List<Route> routes = new ArrayList<>(Routes.of(backend));
+        security.ifPresent(secured -> routes.addAll(secured.routes()));
+        Guard guard = security.isPresent() ? security.get() : Guard.OPEN;
         List<String> hostNames = new ArrayList<>(httpHosts);
         hostNames.add(config.self().host());
         String address = bind + ":" + config.self().port(Port.HTTP);
         try {
             HttpServer.start(
-                    config.listenAddress(Port.HTTP), hostNames, Routes.of(backend), backend.metrics()::countRequest);
+                    config.listenAddress(Port.HTTP),
+                    hostNames,
+                    routes,
+                    config.tls().map(NodeTls::context),
+                    guard,
+                    backend.metrics()::countRequest);
         } catch (IOException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw new CommandFailure("Cannot listen on " + address + ": " + cause.getMessage(), e);
@@ -136,10 +168,13 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private void requireSafeAddress(NodeConfig config) {
-        if (!isLoopback(bind) && !unprotected) {
+        if (credentials != null && unprotected) {
+            throw new CommandFailure("Give --credentials or --unprotected, not both");
+        }
+        if (!isLoopback(bind) && credentials == null && !unprotected) {
             throw new CommandFailure(
-                    "A node has no TLS or passwords: on " + bind + ", whoever can reach it can read and"
-                            + " change everything. If the network is private, add --unprotected.");
+                    "A node on " + bind + " needs TLS and tokens. Make them with 'windlass credentials',"
+                            + " and name this host's folder with --credentials.");
         }
         if (isLoopback(bind) && !isLoopback(config.self().host())) {
             throw new CommandFailure("This node listens on loopback only, so its peers could not reach it at "

@@ -1,6 +1,7 @@
 package dev.windlass.server.remote;
 
 import dev.windlass.client.ClientOptions;
+import dev.windlass.client.Login;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.server.CommandFailure;
@@ -32,7 +33,7 @@ abstract class RemoteCommand implements Callable<Integer> {
             split = ",",
             defaultValue = "${env:WINDLASS_URL:-http://127.0.0.1:7400}",
             description = "Any of the cluster's nodes. Default: WINDLASS_URL, or else http://127.0.0.1:7400."
-                    + " A token is taken from WINDLASS_TOKEN.")
+                    + " A secured cluster needs WINDLASS_TOKEN and WINDLASS_CA.")
     private List<URI> urls;
 
     private final AtomicLong lastNoticeNanos = new AtomicLong(System.nanoTime());
@@ -56,11 +57,11 @@ abstract class RemoteCommand implements Callable<Integer> {
     }
 
     final WindlassClient connect(Duration patience) {
-        ClientOptions options = ClientOptions.defaults()
-                .withToken(System.getenv("WINDLASS_TOKEN"))
-                .withPatience(patience)
-                .withOnRetry(this::noticeRetry);
         try {
+            ClientOptions options = ClientOptions.defaults()
+                    .withLogin(Login.fromEnvironment())
+                    .withPatience(patience)
+                    .withOnRetry(this::noticeRetry);
             return new WindlassClient(urls, options);
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);

@@ -5,6 +5,7 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.support.Caller;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -67,6 +69,8 @@ abstract class ServedInMemory {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 List.of("Node.Test"),
                 Routes.of(backend),
+                Optional.empty(),
+                Guard.OPEN,
                 backend.metrics()::countRequest);
         node = new Caller(server.port());
         return backend;

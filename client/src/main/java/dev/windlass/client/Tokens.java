@@ -1,0 +1,39 @@
+package dev.windlass.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Manages a secured cluster's tokens. Each call needs the role {@code admin}. */
+public final class Tokens {
+    private record Listing(List<Token> tokens) {}
+
+    private record Creation(String token) {}
+
+    private record Revocation(long holdsEverywhereInMs) {}
+
+    private final Transport transport;
+
+    Tokens(Transport transport) {
+        this.transport = transport;
+    }
+
+    public List<Token> list() {
+        return transport.json(Call.get("/v1/tokens"), Listing.class).tokens();
+    }
+
+    /**
+     * Returns the secret of a new token. A name that is taken is a 409, also if an attempt whose reply was lost has taken
+     * it: revoke that token, and create it again.
+     */
+    public String create(String name, List<String> roles) {
+        Call call = Call.postJson("/v1/tokens/" + Call.escape(name), Map.of()).with("roles", String.join(",", roles));
+        return transport.json(call, Creation.class).token();
+    }
+
+    /** Returns how long some node may still accept the token. An unknown or revoked name is a 404. */
+    public Duration revoke(String name) {
+        Call call = Call.postJson("/v1/tokens/" + Call.escape(name) + "/revoke", Map.of());
+        return Duration.ofMillis(transport.json(call, Revocation.class).holdsEverywhereInMs());
+    }
+}

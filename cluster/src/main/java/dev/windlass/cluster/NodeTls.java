@@ -1,0 +1,98 @@
+package dev.windlass.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.apache.zookeeper.common.X509Util;
+
+/**
+ * How a node proves itself to its peers, and whom it takes for one: every holder of a certificate from the cluster's
+ * authority. Nodes need not be told apart, since any of them may write the metadata.
+ *
+ * @param authorityFile the authority's certificate, as PEM
+ * @param identityFile this node's private key and certificate, as PEM
+ */
+public record NodeTls(Path authorityFile, Path identityFile, X509Certificate certificate, SSLContext context) {
+    public static final String PROTOCOL = "TLSv1.3";
+    public static final String CIPHER_SUITE = "TLS_AES_128_GCM_SHA256";
+
+    /** Reads the files as ZooKeeper will, and checks that peers with the same authority would accept this node. */
+    public static NodeTls load(Path authorityFile, Path identityFile) throws IOException {
+        for (Path file : List.of(authorityFile, identityFile)) {
+            Files.newInputStream(file).close();
+        }
+        try {
+            KeyStore identity = X509Util.loadKeyStore(identityFile.toString(), "", "PEM");
+            KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keys.init(identity, new char[0]);
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(X509Util.loadTrustStore(authorityFile.toString(), "", "PEM"));
+
+            X509Certificate[] chain = Arrays.stream(
+                            identity.getCertificateChain(identity.aliases().nextElement()))
+                    .map(X509Certificate.class::cast)
+                    .toArray(X509Certificate[]::new);
+            chain[0].checkValidity();
+            ((X509TrustManager) trust.getTrustManagers()[0]).checkClientTrusted(chain, "UNKNOWN");
+
+            SSLContext context = SSLContext.getInstance(PROTOCOL);
+            context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+            return new NodeTls(authorityFile.toAbsolutePath(), identityFile.toAbsolutePath(), chain[0], context);
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException(
+                    "%s is not a key with a valid certificate from %s: %s"
+                            .formatted(identityFile, authorityFile, e.getMessage()),
+                    e);
+        }
+    }
+
+    public SSLEngine connectingEngine() {
+        return engine(/* connecting= */ true);
+    }
+
+    public SSLEngine acceptingEngine() {
+        return engine(/* connecting= */ false);
+    }
+
+    SSLSocket unconnectedSocket() throws IOException {
+        SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket();
+        socket.setSSLParameters(mutual());
+        socket.setTcpNoDelay(true);
+        return socket;
+    }
+
+    SSLServerSocket unboundListener() throws IOException {
+        SSLServerSocket listener =
+                (SSLServerSocket) context.getServerSocketFactory().createServerSocket();
+        listener.setSSLParameters(mutual());
+        return listener;
+    }
+
+    private SSLEngine engine(boolean connecting) {
+        SSLEngine engine = context.createSSLEngine();
+        engine.setUseClientMode(connecting);
+        engine.setSSLParameters(mutual());
+        return engine;
+    }
+
+    private static SSLParameters mutual() {
+        SSLParameters parameters = new SSLParameters(new String[] {CIPHER_SUITE}, new String[] {PROTOCOL});
+        parameters.setNeedClientAuth(true);
+        // A client otherwise computes a key for a second curve too, and a large cluster makes many handshakes at once.
+        parameters.setNamedGroups(new String[] {"x25519"});
+        return parameters;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.NodeTls;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
+import java.util.Objects;
+import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
+import org.apache.bookkeeper.auth.AuthToken;
+import org.apache.bookkeeper.auth.BookieAuthProvider;
+import org.apache.bookkeeper.client.BKException.Code;
+import org.apache.bookkeeper.conf.AbstractConfiguration;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.proto.BookieConnectionPeer;
+import org.apache.bookkeeper.tls.SecurityHandlerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Mutual TLS between bookies and their clients. BookKeeper creates the nested classes by reflection. */
+final class BookieTls {
+    /** As long as a read or an append may take, since those wait behind the handshake. */
+    private static final int HANDSHAKE_TIMEOUT_SECONDS = 5;
+
+    private BookieTls() {}
+
+    static void applyTo(ServerConfiguration settings, NodeTls tls) {
+        useHandlers(settings, tls);
+        settings.setBookieAuthProviderFactoryClass(CertificatesOnly.class.getName());
+    }
+
+    static void applyTo(ClientConfiguration settings, NodeTls tls) {
+        useHandlers(settings, tls);
+        settings.setStartTLSTimeout(HANDSHAKE_TIMEOUT_SECONDS);
+    }
+
+    private static void useHandlers(AbstractConfiguration<?> settings, NodeTls tls) {
+        settings.setTLSProviderFactoryClass(Handlers.class.getName());
+        settings.setProperty(NodeTls.class.getName(), tls);
+    }
+
+    /** Shares the node's one context. BookKeeper's own factory reads the keys again for each bookie that it calls. */
+    public static final class Handlers implements SecurityHandlerFactory {
+        private @Nullable NodeTls tls;
+        private boolean connecting;
+
+        @Override
+        public String getHandlerName() {
+            return "tls";
+        }
+
+        @Override
+        @SuppressWarnings("rawtypes") // As in the interface.
+        public void init(NodeType type, AbstractConfiguration settings, ByteBufAllocator allocator) {
+            tls = (NodeTls) settings.getProperty(NodeTls.class.getName());
+            connecting = type == NodeType.Client;
+        }
+
+        @Override
+        public SslHandler newTLSHandler() {
+            NodeTls node = Objects.requireNonNull(tls);
+            // A bookie agrees to start TLS in one last plain message.
+            SslHandler handler = connecting
+                    ? new SslHandler(node.connectingEngine())
+                    : new SslHandler(node.acceptingEngine(), /* startTls= */ true);
+            handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_SECONDS * 1_000L);
+            return handler;
+        }
+    }
+
+    /** A connection begins in plain text, and without this a bookie would serve a client that never asks for TLS. */
+    public static final class CertificatesOnly implements BookieAuthProvider.Factory {
+        @Override
+        public void init(ServerConfiguration settings) {}
+
+        @Override
+        public String getPluginName() {
+            return "certificates-only";
+        }
+
+        @Override
+        public BookieAuthProvider newProvider(BookieConnectionPeer peer, GenericCallback<Void> verdict) {
+            return new BookieAuthProvider() {
+                // Also called after a failed handshake, which leaves the peer without certificates.
+                @Override
+                public void onProtocolUpgrade() {
+                    boolean proven = !peer.getProtocolPrincipals().isEmpty();
+                    verdict.operationComplete(proven ? Code.OK : Code.UnauthorizedAccessException, null);
+                }
+
+                @Override
+                public void process(AuthToken message, GenericCallback<AuthToken> reply) {
+                    peer.disconnect();
+                }
+            };
+        }
+    }
+}

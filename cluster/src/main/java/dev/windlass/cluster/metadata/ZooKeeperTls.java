@@ -1,0 +1,59 @@
+package dev.windlass.cluster.metadata;
+
+import dev.windlass.cluster.NodeTls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+
+/** Mutual TLS on ZooKeeper's client, quorum and election ports. */
+public final class ZooKeeperTls {
+    private ZooKeeperTls() {}
+
+    /** ZooKeeper takes all this from system properties, so it holds for every server and client in the process. */
+    public static void applyToProcess(NodeTls tls) {
+        for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
+            System.setProperty(prefix + "keyStore.location", tls.identityFile().toString());
+            System.setProperty(prefix + "keyStore.type", "PEM");
+            System.setProperty(
+                    prefix + "trustStore.location", tls.authorityFile().toString());
+            System.setProperty(prefix + "trustStore.type", "PEM");
+            System.setProperty(prefix + "enabledProtocols", NodeTls.PROTOCOL);
+            System.setProperty(prefix + "ciphersuites", NodeTls.CIPHER_SUITE);
+            System.setProperty(prefix + "clientAuth", "need");
+            // Checking a caller's name would take a reverse look-up.
+            System.setProperty(prefix + "clientHostnameVerification", "false");
+        }
+        // Only the Netty transports speak TLS.
+        System.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+        System.setProperty(ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+        System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
+
+        // A server that is told its provider reads the keys once, and not for each connection.
+        System.setProperty(
+                ProviderRegistry.AUTHPROVIDER_PROPERTY_PREFIX + "x509", X509AuthenticationProvider.class.getName());
+        System.setProperty("zookeeper.ssl.authProvider", "x509");
+
+        // During an election all nodes keep knocking, and the voters have no time for their handshakes.
+        System.setProperty(NettyServerCnxnFactory.EARLY_DROP_SECURE_CONNECTION_HANDSHAKES, "true");
+
+        // Closing a TLS socket waits for a blocked write, as to a paused peer.
+        System.setProperty("zookeeper.leader.closeSocketAsync", "true");
+        System.setProperty("zookeeper.learner.closeSocketAsync", "true");
+    }
+
+    /** Gives a server a client port that takes only TLS, and makes its other two do the same. */
+    static void applyTo(QuorumPeer server, InetSocketAddress clientAddress, int maxConnections, int backlog)
+            throws IOException {
+        ServerCnxnFactory connections = ServerCnxnFactory.createFactory();
+        connections.configure(clientAddress, maxConnections, backlog, /* secure= */ true);
+        server.setSecureCnxnFactory(connections);
+        server.setSslQuorum(true);
+    }
+}

@@ -1,0 +1,12 @@
+package dev.windlass.server.http;
+
+/** Who may make a call on a node that asks for tokens. */
+public enum Access {
+    /** Anybody. The reply says nothing about the cluster. */
+    PUBLIC,
+    /** Every token. The reply names no account. */
+    ANY_ROLE,
+    READ,
+    INGEST,
+    ADMIN
+}

@@ -1,0 +1,44 @@
+package dev.windlass.server.http;
+
+import org.jspecify.annotations.Nullable;
+
+/** Decides who is let in, and follows what they are given. */
+@FunctionalInterface
+public interface Guard {
+    Guard OPEN = _ -> Visit.UNWATCHED;
+
+    /** Lets a request in, or throws a {@link Problem}. */
+    Visit admit(Arrival arrival) throws InterruptedException;
+
+    /**
+     * A request, before its body is read.
+     *
+     * @param target the path and the query, as they were sent
+     */
+    record Arrival(
+            Access access,
+            String address,
+            String method,
+            String target,
+            @Nullable String authorization,
+            @Nullable String idempotencyKey) {
+        /** Leaves out the secret. */
+        @Override
+        public String toString() {
+            return method + " from " + address;
+        }
+    }
+
+    /** A request that was let in. Only its own thread uses it. */
+    interface Visit {
+        Visit UNWATCHED = new Visit() {};
+
+        default void onJsonBody(byte[] body) {}
+
+        /** Comes before each part of a successful reply, and may throw a {@link Problem} to stop it. */
+        default void beforeSending() {}
+
+        /** The status is null if the request ends in a broken connection or a bug. */
+        default void onFailure(@Nullable Integer status) {}
+    }
+}

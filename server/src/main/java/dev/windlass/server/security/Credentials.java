@@ -1,0 +1,112 @@
+package dev.windlass.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.server.text.Excerpts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The folder that holds a cluster's authority, its first tokens, and a folder to copy to each host. */
+public record Credentials(Path root) {
+    public static final int DEFAULT_DAYS = 825;
+
+    static final String AUTHORITY = "ca.pem";
+    static final String IDENTITY = "node.pem";
+    static final String FIRST_TOKENS = "first-tokens.json";
+    static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+    private static final Pattern HOST = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}");
+
+    public Path authorityFile() {
+        return root.resolve(AUTHORITY);
+    }
+
+    public Path folderOf(String host) {
+        return root.resolve("nodes", host);
+    }
+
+    /**
+     * Gives each host a new key and certificate. The authority and the first tokens are made only if they are missing.
+     *
+     * @param sharedNames further names by which clients call any node
+     */
+    public void issue(List<String> hosts, List<String> sharedNames, Duration lifetime) throws IOException {
+        Stream.concat(hosts.stream(), sharedNames.stream()).forEach(Credentials::checkHost);
+        Files.createDirectories(root, OWNER_ONLY);
+        // Files get their mode only after they are written, so until then the folders must hide them.
+        Files.setPosixFilePermissions(root, OWNER_ONLY.value());
+        try {
+            Authority authority = authority();
+            byte[] firstTokens = firstTokens().toJson();
+            DurableFiles.replace(authorityFile(), authority.publicPem().getBytes(UTF_8));
+            for (String host : hosts) {
+                List<String> names = Stream.concat(Stream.of(host, "localhost", "127.0.0.1"), sharedNames.stream())
+                        .distinct()
+                        .toList();
+                Path folder = Files.createDirectories(folderOf(host), OWNER_ONLY);
+                DurableFiles.replace(folder.resolve(AUTHORITY), Files.readAllBytes(authorityFile()));
+                DurableFiles.replace(folder.resolve(FIRST_TOKENS), firstTokens);
+                writeSecret(folder.resolve(IDENTITY), authority.issue(names, lifetime));
+            }
+        } catch (GeneralSecurityException e) {
+            throw new IOException("Cannot make a certificate: " + e.getMessage(), e);
+        }
+    }
+
+    private Authority authority() throws IOException, GeneralSecurityException {
+        Path file = root.resolve("ca-key.pem");
+        if (Files.notExists(file)) {
+            if (Files.exists(authorityFile())) {
+                throw new IOException(file + " is missing. Put it back, or use an empty folder for a new authority");
+            }
+            writeSecret(file, Authority.create().secretPem());
+        }
+        return Authority.parse(Files.readString(file));
+    }
+
+    private TokenList firstTokens() throws IOException {
+        List<Token> tokens = new ArrayList<>();
+        for (Role role : Role.values()) {
+            Path file = secretFile(role);
+            if (Files.notExists(file)) {
+                writeSecret(file, Secrets.create() + "\n");
+            }
+            String secret = Files.readString(file).strip();
+            if (!Secrets.isWellFormed(secret)) {
+                throw new IOException(file + " does not hold a token. Delete it to get a new one");
+            }
+            List<Role> roles = role == Role.ADMIN ? List.of(Role.values()) : List.of(role);
+            tokens.add(new Token(
+                    "first-" + role, roles, Files.getLastModifiedTime(file).toMillis(), Secrets.hash(secret)));
+        }
+        return TokenList.of(tokens);
+    }
+
+    private Path secretFile(Role role) {
+        return root.resolve(role + ".token");
+    }
+
+    private static void writeSecret(Path file, String text) throws IOException {
+        DurableFiles.replace(file, text.getBytes(UTF_8));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    }
+
+    private static void checkHost(String host) {
+        if (!HOST.matcher(host).matches()) {
+            throw new IllegalArgumentException(Excerpts.quote(host) + " is not a host name or an IPv4 address");
+        }
+    }
+}

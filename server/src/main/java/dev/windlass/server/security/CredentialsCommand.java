@@ -1,0 +1,73 @@
+package dev.windlass.server.security;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.server.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Makes all that a secured cluster needs. */
+@Command(
+        name = "credentials",
+        description = {
+            "Makes a cluster's certificates and first tokens.",
+            "Run again on the same DIR, it keeps the authority and the tokens, and renews the named hosts' certificates."
+        },
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init") // Picocli fills in the required options.
+public final class CredentialsCommand implements Callable<Integer> {
+    private static final int MAX_DAYS = 3_650;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "A folder of its own. Keep it secret.")
+    private Path out;
+
+    @Option(
+            names = "--nodes",
+            required = true,
+            split = ",",
+            paramLabel = "HOST[:PORT]",
+            description = "The nodes, spelled as for 'windlass node'.")
+    private List<NodeAddress> nodes;
+
+    @Option(
+            names = "--http-host",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Further names by which clients call the nodes, such as a load balancer's.")
+    private List<String> httpHosts = new ArrayList<>();
+
+    @Option(names = "--days", paramLabel = "N", description = "How long the certificates are valid. Default: 825.")
+    private int days = Credentials.DEFAULT_DAYS;
+
+    @Override
+    public Integer call() throws IOException {
+        if (days < 1 || days > MAX_DAYS) {
+            throw new CommandFailure("--days must be from 1 to " + MAX_DAYS);
+        }
+        Credentials credentials = new Credentials(out);
+        List<String> hosts = nodes.stream().map(NodeAddress::host).distinct().toList();
+        try {
+            credentials.issue(hosts, httpHosts, Duration.ofDays(days));
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+        }
+        System.err.printf(
+                """
+                Made certificates for %d host(s), valid until %s.
+                Copy %s to each HOST, and name it there with 'windlass node --credentials'.
+                A client needs %s as WINDLASS_CA, and what one of the .token files beside it holds as WINDLASS_TOKEN.
+                """,
+                hosts.size(),
+                LocalDate.now(ZoneOffset.UTC).plusDays(days),
+                credentials.folderOf("HOST"),
+                credentials.authorityFile());
+        return 0;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.windlass.server.security;
+
+import dev.windlass.server.http.Problem;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/** A node's copy of the valid tokens. It is believed only for {@link #MAX_AGE}, which so bounds a revocation. */
+final class KnownTokens {
+    static final Duration MAX_AGE = Duration.ofSeconds(30);
+
+    /** A copy that is this young is believed also about the tokens that it lacks. */
+    static final Duration FRESH = Duration.ofSeconds(1);
+
+    /** Bounds the threads that callers without a valid token can hold. */
+    private static final int MAX_WAITING = 8;
+
+    /** Its age counts from before the read was sent, so a pause on the way cannot make it look younger. */
+    private record Copy(Map<String, Token> byHash, long askedNanos) {}
+
+    private final Semaphore waiting = new Semaphore(MAX_WAITING);
+    private final TokenRegister register;
+    private final LongSupplier nanoClock;
+    private volatile Copy copy;
+
+    KnownTokens(TokenRegister register, LongSupplier nanoClock) throws InterruptedException {
+        this.register = register;
+        this.nanoClock = nanoClock;
+        this.copy = read();
+    }
+
+    /** Looks for a token that may be newer than the copy. Throws a 503 if this node cannot be sure. */
+    Optional<Token> find(String sha256) throws InterruptedException {
+        Copy seen = believedCopy();
+        if (!seen.byHash.containsKey(sha256) && isOlderThan(seen, FRESH)) {
+            refreshForStranger();
+        }
+        return Optional.ofNullable(copy.byHash.get(sha256));
+    }
+
+    /** Never waits. Throws a 503 if this node cannot be sure. */
+    boolean isStillValid(Token token) {
+        return believedCopy().byHash.containsKey(token.sha256());
+    }
+
+    synchronized void refresh() throws InterruptedException {
+        copy = read();
+    }
+
+    private void refreshForStranger() throws InterruptedException {
+        if (!waiting.tryAcquire()) {
+            throw new Problem(503, "This node is busy checking tokens that it does not know");
+        }
+        try {
+            synchronized (this) {
+                if (isOlderThan(copy, FRESH)) {
+                    refresh();
+                }
+            }
+        } finally {
+            waiting.release();
+        }
+    }
+
+    private Copy believedCopy() {
+        Copy seen = copy;
+        if (isOlderThan(seen, MAX_AGE)) {
+            throw new Problem(
+                    503,
+                    "This node has not reached the voters for %d s, so it cannot tell which tokens are revoked"
+                            .formatted(MAX_AGE.toSeconds()));
+        }
+        return seen;
+    }
+
+    private boolean isOlderThan(Copy seen, Duration age) {
+        return nanoClock.getAsLong() - seen.askedNanos >= age.toNanos();
+    }
+
+    private Copy read() throws InterruptedException {
+        long askedNanos = nanoClock.getAsLong();
+        return new Copy(
+                register.read().tokens().stream()
+                        .collect(Collectors.toUnmodifiableMap(Token::sha256, token -> token, (first, _) -> first)),
+                askedNanos);
+    }
+}

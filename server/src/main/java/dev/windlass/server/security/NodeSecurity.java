@@ -1,0 +1,124 @@
+package dev.windlass.server.security;
+
+import dev.windlass.cluster.NodeTls;
+import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.server.http.Access;
+import dev.windlass.server.http.Guard;
+import dev.windlass.server.http.Lane;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Route;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** A node's certificate, tokens and audit log. Until it has read the tokens, it lets nobody in. */
+public final class NodeSecurity implements Guard {
+    /** Each read is a write for the voters, so 200 nodes cost them 20 a second. */
+    private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
+
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+    private static final int MAX_TOKEN_CALLS = 16;
+
+    private record Started(TokenGuard guard, TokenCalls calls) {}
+
+    private final RareLog log = new RareLog(LoggerFactory.getLogger(NodeSecurity.class));
+    private final NodeTls tls;
+    private final TokenList firstTokens;
+    private volatile @Nullable Started started;
+
+    /** Reads one node's folder of {@link Credentials}, whose certificate must be for {@code host}. */
+    public NodeSecurity(Path folder, String host) throws IOException {
+        Path tokensFile = folder.resolve(Credentials.FIRST_TOKENS);
+        this.tls = NodeTls.load(folder.resolve(Credentials.AUTHORITY), folder.resolve(Credentials.IDENTITY));
+        this.firstTokens = TokenList.fromJson(Files.readAllBytes(tokensFile), tokensFile.toString());
+        List<String> names = Authority.hostNames(tls.certificate());
+        if (names.stream().noneMatch(host::equalsIgnoreCase)) {
+            throw new IOException("%s is for %s, but this node is %s in --nodes"
+                    .formatted(tls.identityFile(), String.join(", ", names), host));
+        }
+    }
+
+    public NodeTls tls() {
+        return tls;
+    }
+
+    public List<Route> routes() {
+        Lane lane = new Lane("calls about tokens", MAX_TOKEN_CALLS, 0);
+        return List.of(
+                new Route("GET", "/v1/tokens", Access.ADMIN, lane, (_, reply) -> calls().list(reply)),
+                new Route(
+                        "POST", "/v1/tokens/{name}", Access.ADMIN, lane, (call, reply) -> calls().create(call, reply)),
+                new Route(
+                        "POST",
+                        "/v1/tokens/{name}/revoke",
+                        Access.ADMIN,
+                        lane,
+                        (call, reply) -> calls().revoke(call, reply)));
+    }
+
+    /** Waits until the cluster has this node's first tokens, and keeps the node's copy of all tokens fresh from then on. */
+    public void start(Metadata metadata, Path auditDirectory) throws IOException, InterruptedException {
+        TokenRegister register = new TokenRegister(metadata);
+        KnownTokens known = adoptFirstTokens(register);
+        AuditLog audit = new AuditLog(auditDirectory, AuditLog.FILE_BYTES);
+        started = new Started(new TokenGuard(known, audit), new TokenCalls(register, known));
+        Thread.ofPlatform().name("tokens").daemon().start(() -> keepFresh(known));
+    }
+
+    @Override
+    public Visit admit(Arrival arrival) throws InterruptedException {
+        return arrival.access() == Access.PUBLIC
+                ? Visit.UNWATCHED
+                : requireStarted().guard.admit(arrival);
+    }
+
+    private TokenCalls calls() {
+        return requireStarted().calls;
+    }
+
+    private Started requireStarted() {
+        Started parts = started;
+        if (parts == null) {
+            throw new Problem(503, "This node is starting, and has not read the tokens from the voters yet");
+        }
+        return parts;
+    }
+
+    private KnownTokens adoptFirstTokens(TokenRegister register) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                register.update(list -> list.adopting(firstTokens));
+                return new KnownTokens(register, System::nanoTime);
+            } catch (UncheckedIOException e) {
+                throw new IOException(e.getMessage(), e);
+            } catch (Problem noAnswer) {
+                log.warn("Waiting to read the tokens: " + noAnswer.getMessage());
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    private void keepFresh(KnownTokens known) {
+        try {
+            Duration pause = REFRESH_INTERVAL;
+            while (true) {
+                Thread.sleep(pause);
+                try {
+                    known.refresh();
+                    pause = REFRESH_INTERVAL;
+                } catch (RuntimeException e) {
+                    log.warn("Could not read the tokens again: " + e.getMessage());
+                    pause = RETRY_PAUSE;
+                }
+            }
+        } catch (InterruptedException _) {
+            // The copy grows old, and the node then refuses every token.
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package dev.windlass.server.security;
+
+import dev.windlass.server.http.Problem;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The valid tokens, as the metadata holds them. A node's file of first tokens has the same form.
+ *
+ * @param adopted the hash of every first token ever taken in, so that a restart does not bring back a revoked one
+ */
+record TokenList(int format, List<Token> tokens, List<String> adopted) {
+    static final int MAX_TOKENS = 1_000;
+
+    private static final int FORMAT = 1;
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    static TokenList of(List<Token> tokens) {
+        return new TokenList(FORMAT, tokens, List.of());
+    }
+
+    static TokenList fromJson(byte[] json, String source) throws IOException {
+        try {
+            JsonNode tree = JSON.readTree(json);
+            int format = tree.required("format").asInt();
+            if (format != FORMAT) {
+                throw new IOException("%s has format %d, and this release reads format %d: use a newer Windlass"
+                        .formatted(source, format, FORMAT));
+            }
+            return JSON.treeToValue(tree, TokenList.class);
+        } catch (JacksonException e) {
+            throw new IOException(source + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    byte[] toJson() {
+        return JSON.writeValueAsBytes(this);
+    }
+
+    Optional<Token> named(String name) {
+        return tokens.stream().filter(token -> token.name().equals(name)).findAny();
+    }
+
+    TokenList with(Token token) {
+        if (tokens.contains(token)) {
+            return this;
+        }
+        if (named(token.name()).isPresent()) {
+            throw new Problem(409, "There is a token named " + token.name() + ". Revoke it, or choose another name");
+        }
+        if (tokens.size() >= MAX_TOKENS) {
+            throw new Problem(409, "A cluster holds at most " + MAX_TOKENS + " tokens");
+        }
+        return new TokenList(FORMAT, plus(tokens, token), adopted);
+    }
+
+    TokenList without(Token token) {
+        List<Token> rest = others(token.name());
+        if (!tokens.contains(token)) {
+            return this;
+        }
+        if (rest.stream().noneMatch(other -> other.roles().contains(Role.ADMIN))) {
+            throw new Problem(409, token.name() + " is the last token with the role admin. Create another first");
+        }
+        return new TokenList(FORMAT, rest, adopted);
+    }
+
+    /** Takes in the first tokens that are new. Each replaces its namesake, which is how a lost one is replaced. */
+    TokenList adopting(TokenList first) {
+        TokenList list = this;
+        for (Token token : first.tokens) {
+            if (!adopted.contains(token.sha256())) {
+                list = new TokenList(
+                        FORMAT, plus(list.others(token.name()), token), plus(list.adopted, token.sha256()));
+            }
+        }
+        return list;
+    }
+
+    private List<Token> others(String name) {
+        return tokens.stream().filter(token -> !token.name().equals(name)).toList();
+    }
+
+    private static <T> List<T> plus(List<T> list, T last) {
+        return Stream.concat(list.stream(), Stream.of(last)).toList();
+    }
+}
