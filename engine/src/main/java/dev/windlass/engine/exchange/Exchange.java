@@ -6,7 +6,6 @@ import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
-import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's part in the exchanges of one epoch.
@@ -34,24 +33,28 @@ public final class Exchange implements AutoCloseable {
     /** Three supersteps' mail can be on a node at once, and it shares the heap with state and input. */
     private static final int HEAP_PER_MAIL_BYTE = 12;
 
+    /** A barrier that takes longer is shown in the status. */
+    private static final long SLOW_MILLIS = 750;
+
     private final NodeContext node;
-    private final Scope scope;
+    private final Courier courier;
     private final long epoch;
     private final int[] memberNodes;
     private final int[] memberOfPartition;
     private final int self;
     private final Grid grid;
-    private final int[] senderCounts;
+    private final Peers rowPeers;
+    private final Peers columnPeers;
     private final long bufferBytes;
     private final Signal arrived;
     private final NavigableMap<Barrier, Round> rounds = new TreeMap<>();
     private Barrier passed = new Barrier(CarriedState.NO_WINDOW, 0, 0);
-    private String waitingFor = "";
+    private @Nullable Wait wait;
 
     /** Frames are sent in {@code scope}, and sent again until they arrive or it is cancelled. */
     public Exchange(NodeContext node, Plan plan, Scope scope) {
         this.node = node;
-        this.scope = scope;
+        this.courier = new Courier(node, scope);
         this.epoch = plan.epoch();
         this.memberNodes = plan.ownerNodes();
         this.memberOfPartition = Arrays.stream(plan.owners())
@@ -59,8 +62,8 @@ public final class Exchange implements AutoCloseable {
                 .toArray();
         this.self = Arrays.binarySearch(memberNodes, node.id());
         this.grid = Grid.of(memberNodes.length, node.tuning().gridFromNodes());
-        this.senderCounts =
-                new int[] {grid.senderCount(Grid.Hop.ALONG_ROW, self), grid.senderCount(Grid.Hop.ALONG_COLUMN, self)};
+        this.rowPeers = peers(Grid.Hop.ALONG_ROW);
+        this.columnPeers = peers(Grid.Hop.ALONG_COLUMN);
         this.bufferBytes = Math.min(node.tuning().bufferBytes(), node.settings().memoryBytes() / HEAP_PER_MAIL_BYTE);
         this.arrived = new Signal(node.fibers());
     }
@@ -78,9 +81,10 @@ public final class Exchange implements AutoCloseable {
     /** Delivers a superstep's mail, waits until every member has done the same, and returns the tally of all. */
     public Tally pass(Barrier barrier, Tally own) {
         Round round = round(barrier);
-        Tally total = hop(barrier, Grid.Hop.ALONG_ROW, own, round.alongRow);
-        total = hop(barrier, Grid.Hop.ALONG_COLUMN, total, round.alongColumn);
+        Tally total = hop(barrier, rowPeers, own, round.alongRow);
+        total = hop(barrier, columnPeers, total, round.alongColumn);
         passed = barrier;
+        courier.notePassed(barrier);
         // Every member has passed the earlier barriers, so nothing more is sent from their mail.
         SortedMap<Barrier, Round> earlier = rounds.headMap(barrier);
         earlier.values().forEach(old -> old.mail.close());
@@ -106,9 +110,17 @@ public final class Exchange implements AutoCloseable {
         }
     }
 
-    /** Says which nodes this member is waiting for, or nothing if it is not waiting. */
+    /** Says which nodes this member is waiting for, or nothing if it has not waited for long. */
     public String waitingFor() {
-        return waitingFor;
+        Wait current = wait;
+        if (current == null || node.fibers().now() - current.since() < SLOW_MILLIS) {
+            return "";
+        }
+        return "waiting for nodes "
+                + Arrays.stream(current.peers().senders())
+                        .filter(member -> !current.arrivals().tallies.containsKey(member))
+                        .mapToObj(member -> memberNodes[member])
+                        .toList();
     }
 
     @Override
@@ -117,51 +129,44 @@ public final class Exchange implements AutoCloseable {
         rounds.clear();
     }
 
-    private Tally hop(Barrier barrier, Grid.Hop hop, Tally own, Arrivals arrivals) {
+    private Tally hop(Barrier barrier, Peers peers, Tally own, Arrivals arrivals) {
+        Grid.Hop hop = peers.hop();
         Map<Integer, Deque<Mail.Parcel>> byTarget = new TreeMap<>();
-        Arrays.stream(grid.targets(hop, self)).forEach(target -> byTarget.put(target, new ArrayDeque<>()));
+        for (int target : peers.targets()) {
+            byTarget.put(target, new ArrayDeque<>());
+        }
         for (Mail.Parcel parcel : mail(barrier).takeAll(partition -> nextHolder(hop, partition) != self)) {
             Objects.requireNonNull(byTarget.get(nextHolder(hop, parcel.partition())))
                     .add(parcel);
         }
-        byTarget.forEach((target, parcels) -> scope.spawn(() -> send(barrier, hop, target, parcels, own)));
-
-        int senders = senderCounts[hop == Grid.Hop.ALONG_ROW ? 0 : 1];
-        while (!arrived.await(() -> arrivals.tallies.size() == senders, Router.RESEND_MILLIS / 4)) {
-            waitingFor = "waiting for nodes "
-                    + IntStream.range(0, memberNodes.length)
-                            .filter(member -> !arrivals.tallies.containsKey(member)
-                                    && Arrays.stream(grid.targets(hop, member)).anyMatch(target -> target == self))
-                            .mapToObj(member -> memberNodes[member])
-                            .toList();
-        }
-        waitingFor = "";
-        // In the order of the members, so that a floating-point aggregate is rounded alike by all who fold the same
-        // parts.
-        SortedMap<Integer, Tally> parts = new TreeMap<>(arrivals.tallies);
-        parts.put(self, own);
-        return parts.values().stream()
+        byTarget.forEach((target, parcels) -> courier.send(memberNodes[target], index -> {
+            List<Frame.Load> loads = takeFrameful(parcels);
+            return new Frame(epoch, barrier, hop, self, index, loads, parcels.isEmpty() ? own : null);
+        }));
+        wait = new Wait(peers, arrivals, node.fibers().now());
+        arrived.await(() -> arrivals.tallies.size() == peers.senders().length);
+        wait = null;
+        // In the order of the members, so that all who fold the same floating-point parts round them alike.
+        arrivals.tallies.put(self, own);
+        return arrivals.tallies.values().stream()
                 .reduce((left, right) -> left.plus(right, node.catalog()))
                 .orElseThrow();
     }
 
-    private void send(Barrier barrier, Grid.Hop hop, int target, Deque<Mail.Parcel> parcels, Tally tally) {
+    private List<Frame.Load> takeFrameful(Deque<Mail.Parcel> parcels) {
         long frameBytes = Math.min(MAX_FRAME_BYTES, bufferBytes / 4);
-        int index = 0;
-        do {
-            List<Frame.Load> loads = new ArrayList<>();
-            for (long bytes = 0; bytes <= frameBytes && !parcels.isEmpty(); ) {
-                Mail.Parcel parcel = parcels.remove();
-                loads.add(new Frame.Load(
-                        parcel.partition(), parcel.channel(), parcel.contents().get()));
-                bytes += loads.getLast().messages().encodedBytes();
-            }
-            Frame frame = new Frame(epoch, barrier, hop, self, index++, loads, parcels.isEmpty() ? tally : null);
-            node.fibers()
-                    .retry(
-                            () -> node.rpc().call(memberNodes[target], frame, Router.RESEND_MILLIS / 2, () -> true),
-                            _ -> {});
-        } while (!parcels.isEmpty());
+        List<Frame.Load> loads = new ArrayList<>();
+        for (long bytes = 0; bytes <= frameBytes && !parcels.isEmpty(); ) {
+            Mail.Parcel parcel = parcels.remove();
+            loads.add(new Frame.Load(
+                    parcel.partition(), parcel.channel(), parcel.contents().get()));
+            bytes += loads.getLast().messages().encodedBytes();
+        }
+        return loads;
+    }
+
+    private Peers peers(Grid.Hop hop) {
+        return new Peers(hop, grid.targets(hop, self), grid.senders(hop, self));
     }
 
     private int nextHolder(Grid.Hop hop, int partition) {
@@ -173,6 +178,11 @@ public final class Exchange implements AutoCloseable {
                 barrier,
                 _ -> new Round(new Mail(bufferBytes, node.platform().scratch()), new Arrivals(), new Arrivals()));
     }
+
+    /** The members that this one sends to, and hears from, in one hop. */
+    private record Peers(Grid.Hop hop, int[] targets, int[] senders) {}
+
+    private record Wait(Peers peers, Arrivals arrivals, long since) {}
 
     private record Round(Mail mail, Arrivals alongRow, Arrivals alongColumn) {}
 

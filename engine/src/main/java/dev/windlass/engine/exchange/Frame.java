@@ -24,6 +24,18 @@ public record Frame(
     /** Messages for one partition on one channel. */
     record Load(int partition, int channel, Rows messages) {}
 
+    boolean isLast() {
+        return tally != null;
+    }
+
+    long loadBytes() {
+        long bytes = 0;
+        for (Load load : loads) {
+            bytes += load.messages().encodedBytes();
+        }
+        return bytes;
+    }
+
     @Override
     public Network.Lane lane() {
         return Network.Lane.BULK;

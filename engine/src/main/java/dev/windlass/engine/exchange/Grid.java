@@ -37,12 +37,12 @@ record Grid(int members, int columns) {
         return all.filter(other -> other != member).toArray();
     }
 
-    /** Returns how many other members send to one in a hop. */
-    int senderCount(Hop hop, int member) {
+    /** Returns the other members that send to one in a hop. */
+    int[] senders(Hop hop, int member) {
         return hop == Hop.ALONG_COLUMN
-                ? targets(hop, member).length
-                : (int) IntStream.range(0, members)
+                ? targets(hop, member)
+                : IntStream.range(0, members)
                         .filter(other -> other != member && next(hop, other, member) == member)
-                        .count();
+                        .toArray();
     }
 }

@@ -41,6 +41,11 @@ public final class Fibers {
         scheduler.spawn(() -> root.run(body));
     }
 
+    /** Runs a task that never waits, as if it were a fiber but for less. Any thread may call this. */
+    public void runInTurn(Runnable task) {
+        scheduler.runInTurn(task);
+    }
+
     /** Runs a call on a fiber, for a thread that is not one, and blocks until it returns or throws. */
     public <T> T enter(Supplier<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();

@@ -23,6 +23,14 @@ public interface Scheduler {
     /** Starts a fiber, which first runs some time after this call has returned. */
     void spawn(Runnable fiber);
 
+    /**
+     * Runs a task that never parks, in a turn of its own. That may be on the calling thread and before this call returns,
+     * which saves waking another thread.
+     */
+    default void runInTurn(Runnable task) {
+        spawn(task);
+    }
+
     /** Gives up the calling fiber's turn until {@code wake} has completed, normally or not. */
     void park(CompletableFuture<?> wake);
 

@@ -51,16 +51,17 @@ public final class ThreadScheduler implements Scheduler {
     public void spawn(Runnable fiber) {
         Thread.startVirtualThread(() -> {
             turn.lock();
-            try {
-                fiber.run();
-            } catch (RuntimeException | Error e) {
-                // The node's state is now unknown. Dying is a fault that the cluster is built to survive.
-                LOG.error("Stopping this node: {}", e.getMessage(), e);
-                Runtime.getRuntime().halt(INTERNAL_ERROR_STATUS);
-            } finally {
-                turn.unlock();
-            }
+            runAndUnlock(fiber);
         });
+    }
+
+    @Override
+    public void runInTurn(Runnable task) {
+        if (!turn.isHeldByCurrentThread() && turn.tryLock()) {
+            runAndUnlock(task);
+        } else {
+            spawn(task);
+        }
     }
 
     @Override
@@ -86,5 +87,17 @@ public final class ThreadScheduler implements Scheduler {
     @Override
     public int cores() {
         return cores;
+    }
+
+    private void runAndUnlock(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            // The node's state is now unknown. Dying is a fault that the cluster is built to survive.
+            LOG.error("Stopping this node: {}", e.getMessage(), e);
+            Runtime.getRuntime().halt(INTERNAL_ERROR_STATUS);
+        } finally {
+            turn.unlock();
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -49,14 +50,27 @@ public final class Rpc {
     /** Handles each notice of a class, with its sender, on a fiber of its own. */
     public <N extends Record & Message> void serveNotices(Class<N> type, BiConsumer<Integer, N> handler) {
         addRoute(new Route(
-                type, Request.Done.class, (sender, envelope) -> handler.accept(sender, type.cast(envelope.body()))));
+                type,
+                Request.Done.class,
+                fibers::spawn,
+                (sender, envelope) -> handler.accept(sender, type.cast(envelope.body()))));
     }
 
     /** Answers each request of a class on a fiber of its own. An {@link EngineException} goes back to the caller. */
     public <R extends Record, Q extends Record & Request<R>> void serve(Class<Q> type, Function<Q, R> handler) {
+        serve(type, fibers::spawn, handler);
+    }
+
+    /** Like {@link #serve}, for a handler that never waits and so needs no fiber. */
+    public <R extends Record, Q extends Record & Request<R>> void serveAtOnce(Class<Q> type, Function<Q, R> handler) {
+        serve(type, fibers::runInTurn, handler);
+    }
+
+    private <R extends Record, Q extends Record & Request<R>> void serve(
+            Class<Q> type, Executor runner, Function<Q, R> handler) {
         Class<?> answerClass =
                 (Class<?>) ((ParameterizedType) type.getGenericInterfaces()[0]).getActualTypeArguments()[0];
-        addRoute(new Route(type, answerClass, (sender, envelope) -> {
+        addRoute(new Route(type, answerClass, runner, (sender, envelope) -> {
             Q request = type.cast(envelope.body());
             Envelope reply;
             try {
@@ -65,10 +79,13 @@ public final class Rpc {
                 var refusal = new Envelope.Refusal(e.reason(), String.valueOf(e.getMessage()));
                 reply = new Envelope(Envelope.Kind.REFUSAL, envelope.type(), envelope.call(), refusal);
             }
-            send(sender, request.lane(), reply);
+            if (envelope.kind() == Envelope.Kind.REQUEST) {
+                send(sender, request.lane(), reply);
+            }
         }));
     }
 
+    /** Sends a notice, or a request that is to get no answer. */
     public <N extends Record & Message> void tell(int node, N notice) {
         send(node, notice.lane(), new Envelope(Envelope.Kind.NOTICE, Envelope.typeOf(notice.getClass()), 0, notice));
     }
@@ -121,7 +138,7 @@ public final class Rpc {
     private void receive(int sender, Envelope envelope) {
         if (envelope.kind() == Envelope.Kind.NOTICE || envelope.kind() == Envelope.Kind.REQUEST) {
             Route route = Objects.requireNonNull(routes.get(envelope.type()));
-            fibers.spawn(() -> route.handler().accept(sender, envelope));
+            route.runner().execute(() -> route.handler().accept(sender, envelope));
             return;
         }
         CompletableFuture<Record> answer = openCalls.get(envelope.call());
@@ -147,5 +164,6 @@ public final class Rpc {
         }
     }
 
-    private record Route(Class<?> messageClass, Class<?> answerClass, BiConsumer<Integer, Envelope> handler) {}
+    private record Route(
+            Class<?> messageClass, Class<?> answerClass, Executor runner, BiConsumer<Integer, Envelope> handler) {}
 }

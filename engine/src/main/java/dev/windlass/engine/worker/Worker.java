@@ -67,7 +67,7 @@ public final class Worker {
                 new Permits(node.fibers(), 1),
                 this::noteChange);
         node.rpc().serveNotices(Directive.class, this::follow);
-        node.rpc().serve(Frame.class, this::receive);
+        node.rpc().serveAtOnce(Frame.class, this::receive);
         node.rpc().serve(Submit.class, this::submit);
         node.rpc().serve(ReadInput.class, this::readInput);
         node.rpc().serve(Ask.class, this::answer);

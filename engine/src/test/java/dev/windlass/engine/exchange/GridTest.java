@@ -39,7 +39,7 @@ class GridTest {
                 }
             }
             assertThat(IntStream.range(0, members)
-                            .map(member -> grid.senderCount(hop, member))
+                            .map(member -> grid.senders(hop, member).length)
                             .toArray())
                     .isEqualTo(senders);
             sums = next;

@@ -1,0 +1,80 @@
+package dev.windlass.engine.exchange;
+
+import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Router;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.IntFunction;
+
+/**
+ * Gets frames to their targets, over a network that may lose them.
+ *
+ * <p>A large frame waits for the acknowledgement of the one before it. A small one that travels alone is sent without
+ * asking for any, because passing the next barrier proves that it arrived. It is sent again only if that takes long.
+ */
+final class Courier {
+    /** Up to this size, sending a frame twice now and then costs less than acknowledging every one. */
+    private static final long SMALL_FRAME_BYTES = 64 << 10;
+
+    private static final long PROOF_MILLIS = 250;
+
+    private final NodeContext node;
+    private final Scope scope;
+    private final Signal sent;
+    private final Deque<Unproven> unproven = new ArrayDeque<>();
+
+    private record Unproven(int target, Frame frame, long resendAt) {}
+
+    /** Frames are sent again until they arrive or {@code scope} is cancelled. */
+    Courier(NodeContext node, Scope scope) {
+        this.node = node;
+        this.scope = scope;
+        this.sent = new Signal(node.fibers());
+        scope.spawn(this::resendUnproven);
+    }
+
+    /** Starts sending a node one hop's frames, each of which is made only when the one before it has arrived. */
+    void send(int target, IntFunction<Frame> frameByIndex) {
+        Frame first = frameByIndex.apply(0);
+        if (first.isLast() && first.loadBytes() <= SMALL_FRAME_BYTES) {
+            node.rpc().tell(target, first);
+            unproven.add(new Unproven(target, first, node.fibers().now() + PROOF_MILLIS));
+            sent.raise();
+            return;
+        }
+        scope.spawn(() -> {
+            Frame frame = first;
+            deliver(target, frame);
+            while (!frame.isLast()) {
+                frame = frameByIndex.apply(frame.index() + 1);
+                deliver(target, frame);
+            }
+        });
+    }
+
+    /** Forgets the frames of all earlier barriers, which every member has passed. */
+    void notePassed(Barrier barrier) {
+        while (!unproven.isEmpty() && unproven.element().frame().barrier().compareTo(barrier) < 0) {
+            unproven.remove();
+        }
+    }
+
+    private void resendUnproven() {
+        while (true) {
+            sent.await(() -> !unproven.isEmpty());
+            long remainingMillis = unproven.element().resendAt() - node.fibers().now();
+            if (remainingMillis > 0) {
+                node.fibers().sleep(remainingMillis);
+            } else {
+                Unproven overdue = unproven.remove();
+                scope.spawn(() -> deliver(overdue.target(), overdue.frame()));
+            }
+        }
+    }
+
+    private void deliver(int target, Frame frame) {
+        node.fibers().retry(() -> node.rpc().call(target, frame, Router.RESEND_MILLIS / 2, () -> true), _ -> {});
+    }
+}
