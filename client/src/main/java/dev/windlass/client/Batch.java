@@ -85,7 +85,12 @@ public final class Batch {
     }
 
     Call call() {
-        return new Call("/v1/links", Map.of("Content-Type", contentType, "Idempotency-Key", key), body, Duration.ZERO)
+        return new Call(
+                        "POST",
+                        "/v1/links",
+                        Map.of("Content-Type", contentType, "Idempotency-Key", key),
+                        body,
+                        Duration.ZERO)
                 .with("until", untilTime);
     }
 }

@@ -11,17 +11,24 @@ import org.jspecify.annotations.Nullable;
  * A request that is safe to send more than once, to any node.
  *
  * @param target the path and the query
- * @param body null for a GET
  * @param hold how long the node may keep the request before it answers
  */
-record Call(String target, Map<String, String> headers, byte @Nullable [] body, Duration hold) {
+record Call(String method, String target, Map<String, String> headers, byte @Nullable [] body, Duration hold) {
     static Call get(String path) {
-        return new Call(path, Map.of(), null, Duration.ZERO);
+        return new Call("GET", path, Map.of(), null, Duration.ZERO);
+    }
+
+    static Call delete(String path) {
+        return new Call("DELETE", path, Map.of(), null, Duration.ZERO);
     }
 
     static Call postJson(String path, Object value) {
         return new Call(
-                path, Map.of("Content-Type", "application/json"), Json.MAPPER.writeValueAsBytes(value), Duration.ZERO);
+                "POST",
+                path,
+                Map.of("Content-Type", "application/json"),
+                Json.MAPPER.writeValueAsBytes(value),
+                Duration.ZERO);
     }
 
     /** Returns the call with a query parameter, or as it is if the value is null. */
@@ -30,11 +37,16 @@ record Call(String target, Map<String, String> headers, byte @Nullable [] body, 
             return this;
         }
         String parameter = (target.contains("?") ? "&" : "?") + name + "=" + escape(value.toString());
-        return new Call(target + parameter, headers, body, hold);
+        return new Call(method, target + parameter, headers, body, hold);
+    }
+
+    /** Returns the call with the time that a healthy node may need for it. */
+    Call taking(Duration time) {
+        return new Call(method, target, headers, body, time);
     }
 
     Call holding(Duration wait) {
-        return wait.isPositive() ? new Call(target, headers, body, wait).with("wait", wait.toMillis() + "ms") : this;
+        return wait.isPositive() ? taking(wait).with("wait", wait.toMillis() + "ms") : this;
     }
 
     /** Escapes text for a path segment or a query. Points too, or the id ".." would name the parent. */

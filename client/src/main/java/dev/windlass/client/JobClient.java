@@ -23,7 +23,7 @@ public final class JobClient {
     public Verdict send(String key, byte[] csv, @Nullable Long untilTime) {
         Map<String, String> headers = Map.of("Content-Type", "text/csv", "Idempotency-Key", key);
         return transport.json(
-                new Call("/v1/records", headers, csv, Duration.ZERO).with("until", untilTime), Verdict.class);
+                new Call("POST", "/v1/records", headers, csv, Duration.ZERO).with("until", untilTime), Verdict.class);
     }
 
     /** Returns a store as CSV under a header. Reading throws if the reply is cut short. */

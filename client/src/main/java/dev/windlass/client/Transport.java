@@ -81,7 +81,7 @@ final class Transport implements AutoCloseable {
             String failure;
             try {
                 HttpResponse<InputStream> response = send(call, node.url(), timeout);
-                InputStream body = new WatchedBody(response.body(), timeout);
+                InputStream body = new WatchedBody(response.body(), timeout.plus(call.hold()));
                 Duration retryAfter = retryAfter(response);
                 nodes.answered(node.url(), retryAfter);
                 if (response.statusCode() / 100 == 2) {
@@ -114,9 +114,7 @@ final class Transport implements AutoCloseable {
                 HttpRequest.newBuilder(URI.create(url + call.target())).timeout(timeout.plus(call.hold()));
         call.headers().forEach(request::header);
         byte[] body = call.body();
-        if (body != null) {
-            request.POST(BodyPublishers.ofByteArray(body));
-        }
+        request.method(call.method(), body == null ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body));
         try {
             return http.send(login.authorized(request), BodyHandlers.ofInputStream());
         } catch (InterruptedException e) {

@@ -113,6 +113,20 @@ public final class WindlassClient implements AutoCloseable {
         }
     }
 
+    public DenyList denyList() {
+        return new DenyList(transport);
+    }
+
+    /** Returns the watchlist of a name, which need not exist yet. A name has 1 to 64 ASCII letters, digits, - and _. */
+    public Watchlist watchlist(String name) {
+        return new Watchlist(transport, name);
+    }
+
+    /** Returns the name and size of every watchlist. */
+    public List<Watchlist.Summary> watchlists() {
+        return Watchlist.all(transport);
+    }
+
     /** Ends the calls that are under way, which throw. Close any writers first. */
     @Override
     public void close() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WindowReader {
     private static final int MAX_LOOKUP = 100_000;
+    private static final long SLOW_COUNT_LINKS_PER_SECOND = 500_000;
 
     /** An account's component. An account that no link has named has a null label and the size 0. */
     public record Account(String account, @Nullable String label, long size) {}
@@ -44,6 +46,9 @@ public final class WindowReader {
     /** A label of the previous window that is no longer one, or a new account, with its label and size now. */
     public record Merge(String oldLabel, String label, long size) {}
 
+    /** How many of a window's links name an account. */
+    public record Busy(String account, long links) {}
+
     /** What makes a component one of the top. */
     public enum Order {
         SIZE,
@@ -63,6 +68,8 @@ public final class WindowReader {
     private record Results(List<Account> results) {}
 
     private record Components(List<Component> components) {}
+
+    private record Busiest(List<Busy> accounts) {}
 
     private final Transport transport;
     private final Window summary;
@@ -111,6 +118,14 @@ public final class WindowReader {
 
     public Path path(String from, String to) {
         return read(Call.get("/v1/path").with("from", from).with("to", to), Path.class);
+    }
+
+    /** Returns the accounts that most of this window's links name. The node reads all its links, which takes seconds. */
+    public List<Busy> busiest(int limit) {
+        Call call = Call.get("/v1/windows/" + summary.window() + "/busiest")
+                .with("limit", limit)
+                .taking(Duration.ofSeconds(summary.links() / SLOW_COUNT_LINKS_PER_SECOND));
+        return transport.json(call, Busiest.class).accounts();
     }
 
     /** Streams every account's label, in any order. */

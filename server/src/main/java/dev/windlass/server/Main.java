@@ -13,6 +13,7 @@ import dev.windlass.server.remote.ClockCommands;
 import dev.windlass.server.remote.IngestCommand;
 import dev.windlass.server.remote.JobCommands;
 import dev.windlass.server.remote.KafkaCommand;
+import dev.windlass.server.remote.ListCommands;
 import dev.windlass.server.remote.ReadCommands;
 import dev.windlass.server.remote.StatusCommand;
 import dev.windlass.server.remote.TokenCommands;
@@ -59,6 +60,11 @@ import picocli.CommandLine.TypeConversionException;
             ReadCommands.Labels.class,
             ReadCommands.Merges.class,
             ReadCommands.Links.class,
+            ReadCommands.Busiest.class,
+            ListCommands.Deny.class,
+            ListCommands.All.class,
+            ListCommands.One.class,
+            ListCommands.Watch.class,
             ClockCommands.Watermark.class,
             ClockCommands.GoLive.class,
             JobCommands.Cancel.class,

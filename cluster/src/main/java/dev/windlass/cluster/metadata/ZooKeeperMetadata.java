@@ -53,6 +53,13 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Integer> version(String key) {
+        String path = pathOf(key);
+        return voters.sendUntilAnswered(
+                DEADLINE, client -> barrier(client).thenCombine(getVersion(client, path), (_, version) -> version));
+    }
+
+    @Override
     public CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value) {
         String path = pathOf(key);
         if (expectedVersion < ABSENT || value.length > MAX_VALUE_BYTES) {
@@ -105,6 +112,12 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
                 (code, _, _, value, stat) -> settle(
                         answer, code, () -> Optional.of(new Versioned(value, stat.getVersion())), Optional.empty()),
                 null);
+        return answer;
+    }
+
+    private static CompletableFuture<Integer> getVersion(ZooKeeper client, String path) {
+        CompletableFuture<Integer> answer = new CompletableFuture<>();
+        client.exists(path, false, (code, _, _, stat) -> settle(answer, code, () -> stat.getVersion(), ABSENT), null);
         return answer;
     }
 

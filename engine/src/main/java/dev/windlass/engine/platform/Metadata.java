@@ -19,6 +19,11 @@ public interface Metadata {
     /** Reads a value that is at least as new as every write confirmed, to any node, before this call. */
     CompletableFuture<Optional<Versioned>> read(String key);
 
+    /** Returns the version that {@link #read} would find, or {@link #ABSENT}, at less cost if the value is large. */
+    default CompletableFuture<Integer> version(String key) {
+        return read(key).thenApply(found -> found.map(Versioned::version).orElse(ABSENT));
+    }
+
     /**
      * Stores a value if the key's version is still {@code expectedVersion}, and tells whether it was. The new version
      * is {@code expectedVersion + 1}. An answer of false means that this call changed nothing.

@@ -8,6 +8,10 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.links.JsonValues;
 import dev.windlass.server.text.Excerpts;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -55,6 +59,13 @@ record Accounts(Backend backend) {
         return new Problem(404, detail).with("window", window);
     }
 
+    /** Returns the distinct ids of a body like that of a lookup, in their order. */
+    static Set<AccountId> setInBody(Call call) {
+        AccountIds ids = call.jsonField("accounts", Accounts::readIds);
+        call.reserve((long) ids.size() * BYTES_PER_RESULT);
+        return IntStream.range(0, ids.size()).mapToObj(ids::get).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
     private static AccountIds readIds(JsonParser array) {
         if (array.currentToken() != JsonToken.START_ARRAY) {
             throw new IllegalArgumentException("accounts must be an array of ids");
@@ -62,7 +73,7 @@ record Accounts(Backend backend) {
         AccountIds ids = new AccountIds();
         while (array.nextToken() != JsonToken.END_ARRAY) {
             if (ids.size() == MAX_LOOKUP) {
-                throw new Problem(413, "One lookup takes at most " + MAX_LOOKUP + " accounts");
+                throw new Problem(413, "One call takes at most " + MAX_LOOKUP + " accounts");
             }
             ids.add(JsonValues.account("accounts[" + ids.size() + "]", array));
         }

@@ -5,6 +5,7 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.RingReader;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.ClusterStatus.NodeStatus;
@@ -17,6 +18,7 @@ import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.text.Numbers;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class Backend {
     private final JobPlan plan;
     private final Metrics metrics = new Metrics();
     private volatile @Nullable Engine engine;
+    private volatile @Nullable Services services;
 
     public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
         this.node = node;
@@ -43,6 +46,10 @@ public final class Backend {
     public void attach(Engine started) {
         metrics.watch(started, settings, node.isVoter());
         engine = started;
+    }
+
+    public void attach(Services opened) {
+        services = opened;
     }
 
     public Metrics metrics() {
@@ -73,11 +80,19 @@ public final class Backend {
     }
 
     Engine engine() {
-        Engine started = engine;
-        if (started == null) {
+        return onceStarted(engine);
+    }
+
+    Services services() {
+        requireComponents();
+        return onceStarted(services);
+    }
+
+    private static <T> T onceStarted(@Nullable T part) {
+        if (part == null) {
             throw EngineException.unavailable(STARTING);
         }
-        return started;
+        return part;
     }
 
     /** Tells the engine of a batch that was refused before it got there, so that its window waits for the retry. */
@@ -102,6 +117,26 @@ public final class Backend {
     /** Returns the window that a read names, or else the latest. */
     long windowFor(Call call) {
         return call.parameter("window", Numbers::parse).orElseGet(this::latestWindow);
+    }
+
+    long windowInPath(Call call) {
+        return call.argument(text -> text.equals("latest") ? windowFor(call) : Numbers.parse(text));
+    }
+
+    long firstUnpublished() {
+        ClusterStatus status = status();
+        OptionalLong latest = engine().latestWindow();
+        if (latest.isPresent()) {
+            return latest.getAsLong() + 1;
+        }
+        if (status.clock() == ClockMode.MANUAL) {
+            return 0;
+        }
+        Long firstOpen = status.firstOpenWindow();
+        if (firstOpen == null) {
+            throw EngineException.unavailable("This node does not know yet which window comes first");
+        }
+        return firstOpen;
     }
 
     long latestWindow() {

@@ -42,13 +42,13 @@ record Exports(Backend backend) {
     }
 
     void merges(Call call, Reply reply) {
-        long window = windowInPath(call);
+        long window = backend.windowInPath(call);
         LabelsCsv.writeMerges(backend.ringReader(window).merges(), csvOf(window, reply));
     }
 
     void links(Call call, Reply reply) {
         backend.requireComponents();
-        long window = windowInPath(call);
+        long window = backend.windowInPath(call);
         CsvWriter csv = new CsvWriter(csvOf(window, reply));
         csv.row("src", "dst", "time", "kind");
         backend.engine().readInput(window, links -> {
@@ -61,10 +61,6 @@ record Exports(Backend backend) {
             }
         });
         csv.flush();
-    }
-
-    private long windowInPath(Call call) {
-        return call.argument(text -> text.equals("latest") ? backend.windowFor(call) : Numbers.parse(text));
     }
 
     private static void writeEnd(LinkEnd end, Rows links, int row, CsvWriter csv) {

@@ -12,28 +12,30 @@ import dev.windlass.server.jobs.InputColumns;
 import dev.windlass.server.links.Batch;
 import dev.windlass.server.links.Encoding;
 import dev.windlass.server.links.RecordBodies;
+import dev.windlass.server.lists.AccountFilter;
 import dev.windlass.server.text.Times;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * Takes in links. Which are invalid follows from the body, and which are late or future from the engine's stored
+ * Takes in links. Which are invalid follows from the body, and which are denied, late or future from the engine's stored
  * verdict, so a repeated request gets the same reply although no reply is kept.
  */
 record Ingest(Backend backend) {
     private static final String KEY_HEADER = "Idempotency-Key";
     private static final int MAX_KEY_BYTES = 128;
-    private static final byte[] NO_NOTE = {};
 
-    void links(Call call, Reply reply) {
+    void links(Call call, Reply reply) throws InterruptedException {
         backend.requireComponents();
         Encoding encoding = encodingOf(call, List.of(Encoding.values()));
         submit(call, reply, encoding, encoding.memoryFactor(), encoding::decode);
     }
 
-    void records(Call call, Reply reply) {
+    void records(Call call, Reply reply) throws InterruptedException {
         if (backend.job().components().isPresent()) {
             throw new Problem(501, "This cluster keeps components, and takes links at /v1/links");
         }
@@ -42,7 +44,8 @@ record Ingest(Backend backend) {
         submit(call, reply, encoding, RecordBodies.MEMORY_FACTOR, body -> bodies.decode(encoding, body));
     }
 
-    private void submit(Call call, Reply reply, Encoding encoding, int memoryFactor, Function<byte[], Batch> decoder) {
+    private void submit(Call call, Reply reply, Encoding encoding, int memoryFactor, Function<byte[], Batch> decoder)
+            throws InterruptedException {
         String key = call.header(KEY_HEADER, Ingest::checkKey)
                 .orElseGet(() -> UUID.randomUUID().toString());
         long until = call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE);
@@ -54,27 +57,38 @@ record Ingest(Backend backend) {
         if (batch.rows().encodedBytes() > Submission.MAX_BYTES) {
             throw new Problem(413, "The body holds too many links for one batch: send its " + batch.size() + " in two");
         }
-        Verdict verdict = engine.submit(new Submission(key, fingerprint, batch.rows(), NO_NOTE, until));
+        AccountFilter.Outcome now = denyList().apply(batch.rows());
+        Verdict verdict = engine.submit(new Submission(key, fingerprint, now.allowed(batch.rows()), now.note(), until));
+        // The verdict may be that of an earlier request with this key, which met another list.
+        BitSet denied = Arrays.equals(verdict.note(), now.note())
+                ? now.denied()
+                : AccountFilter.fromNote(verdict.note()).apply(batch.rows()).denied();
 
         reply.header(KEY_HEADER, key);
-        reply.writeJson(json -> writeVerdicts(batch, verdict, json));
+        reply.writeJson(json -> writeVerdicts(batch, denied, verdict, json));
     }
 
-    private void writeVerdicts(Batch batch, Verdict verdict, JsonGenerator json) {
+    private AccountFilter denyList() throws InterruptedException {
+        return backend.job().components().isPresent()
+                ? backend.services().denyList().inForce(backend::notePushBack)
+                : AccountFilter.EMPTY;
+    }
+
+    private void writeVerdicts(Batch batch, BitSet denied, Verdict verdict, JsonGenerator json) {
         Rows rows = batch.rows();
         int accepted = 0;
         for (int row = 0; row < rows.size(); row++) {
-            accepted += verdict.accepts(LinkRows.time(rows, row)) ? 1 : 0;
+            accepted += verdict.accepts(LinkRows.time(rows, row)) && !denied.get(row) ? 1 : 0;
         }
         backend.metrics().countLinks("accepted", accepted);
         json.writeStartObject().writeNumberProperty("accepted", accepted).writeArrayPropertyStart("rejected");
         if (accepted < batch.size()) {
-            writeRejections(batch, verdict, json);
+            writeRejections(batch, denied, verdict, json);
         }
         json.writeEndArray().writeEndObject();
     }
 
-    private void writeRejections(Batch batch, Verdict verdict, JsonGenerator json) {
+    private void writeRejections(Batch batch, BitSet denied, Verdict verdict, JsonGenerator json) {
         List<Batch.Invalid> invalid = batch.invalid();
         int invalidSeen = 0;
         for (int index = 0; index < batch.size(); index++) {
@@ -85,8 +99,11 @@ record Ingest(Backend backend) {
                         .writeEndObject();
                 continue;
             }
-            long time = LinkRows.time(batch.rows(), index - invalidSeen);
-            if (!verdict.accepts(time)) {
+            int row = index - invalidSeen;
+            long time = LinkRows.time(batch.rows(), row);
+            if (denied.get(row)) {
+                startRejection(index, "denied", json).writeEndObject();
+            } else if (!verdict.accepts(time)) {
                 startRejection(index, time < verdict.fromTime() ? "late" : "future", json)
                         .writeEndObject();
             }

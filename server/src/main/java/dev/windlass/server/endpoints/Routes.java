@@ -12,6 +12,7 @@ import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.http.Route.Endpoint;
+import dev.windlass.server.lists.ListFullException;
 import java.util.List;
 
 /** Every call of the HTTP interface, with who may make it and the share of the node that it may take. */
@@ -21,6 +22,9 @@ public final class Routes {
     private static final int MAX_CONTROLS = 256;
     private static final int MAX_PAGES = 64;
     private static final int MAX_WAITS = 1_024;
+    private static final int MAX_COUNTS = 16;
+    private static final int MAX_LIST_CALLS = 32;
+    private static final int MAX_WATCHERS = 256;
 
     /** An export holds several pages of a few megabytes, and all together should stay under a quarter of the heap. */
     private static final long HEAP_BYTES_PER_EXPORT = 128 << 20;
@@ -39,6 +43,9 @@ public final class Routes {
         Lane pages = new Lane("files of the console", MAX_PAGES, 0);
         Lane waits = new Lane("calls that wait for windows", MAX_WAITS, 0);
         Lane exports = new Lane("exports", Math.clamp(heapBytes / HEAP_BYTES_PER_EXPORT, MIN_EXPORTS, MAX_EXPORTS), 0);
+        Lane counts = new Lane("counts of busiest accounts", MAX_COUNTS, 0);
+        Lane lists = new Lane("calls on lists of accounts", MAX_LIST_CALLS, heapBytes / 32);
+        Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, heapBytes / 32);
 
         Control control = new Control(backend);
         Windows windows = new Windows(backend);
@@ -46,6 +53,8 @@ public final class Routes {
         Rings rings = new Rings(backend);
         Jobs jobs = new Jobs(backend);
         Exports export = new Exports(backend);
+        Hubs hubs = new Hubs(backend);
+        Watching watching = new Watching(backend);
         return List.of(
                 get("/", PUBLIC, pages, Pages::console),
                 get("/console/{file}", PUBLIC, pages, Pages::consoleFile),
@@ -70,6 +79,16 @@ public final class Routes {
                 get("/v1/components/{account}/members", READ, reads, rings::members),
                 get("/v1/components/{account}/history", READ, reads, rings::history),
                 get("/v1/path", READ, reads, rings::path),
+                get("/v1/windows/{window}/busiest", READ, counts, hubs::busiest),
+                get("/v1/deny-list", READ, lists, hubs::denyList),
+                post("/v1/deny-list/add", ADMIN, lists, hubs::deny),
+                post("/v1/deny-list/remove", ADMIN, lists, hubs::allow),
+                get("/v1/watchlists", READ, lists, watching::all),
+                get("/v1/watchlists/{name}", READ, lists, watching::one),
+                post("/v1/watchlists/{name}/add", READ, lists, watching::add),
+                post("/v1/watchlists/{name}/remove", READ, lists, watching::remove),
+                new Route("DELETE", "/v1/watchlists/{name}", READ, lists, withProblems(watching::delete)),
+                get("/v1/watchlists/{name}/events", READ, watchers, watching::events),
                 get("/v1/labels", READ, exports, export::labels),
                 get("/v1/windows/{window}/links", READ, exports, export::links),
                 get("/v1/windows/{window}/merges", READ, exports, export::merges));
@@ -89,6 +108,8 @@ public final class Routes {
                 endpoint.answer(call, reply);
             } catch (EngineException e) {
                 throw new Problem(statusFor(e.reason()), String.valueOf(e.getMessage()));
+            } catch (ListFullException e) {
+                throw new Problem(413, String.valueOf(e.getMessage()));
             }
         };
     }

@@ -15,6 +15,7 @@ import dev.windlass.engine.platform.Platform;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Routes;
+import dev.windlass.server.endpoints.Services;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
@@ -141,6 +142,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (security.isPresent()) {
             security.get().start(platform.metadata(), data.resolve("audit"));
         }
+        backend.attach(Services.on(platform));
         backend.attach(Node.start(id, engineSettings, Tuning.defaults(), plan, platform));
     }
 

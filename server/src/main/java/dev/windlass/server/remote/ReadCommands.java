@@ -5,14 +5,11 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.client.Window;
 import dev.windlass.client.WindowReader;
 import dev.windlass.server.CommandFailure;
-import dev.windlass.server.text.CsvWriter;
 import dev.windlass.server.text.Excerpts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,11 +20,9 @@ import picocli.CommandLine.Parameters;
 public final class ReadCommands {
     private ReadCommands() {}
 
-    abstract static class Read extends RemoteCommand {
+    abstract static class Read extends CsvCommand {
         @Option(names = "--window", paramLabel = "W", description = "The window's number. Default: the latest.")
         private @Nullable Long number;
-
-        private final CsvWriter csv = new CsvWriter(System.out);
 
         abstract void print(WindowReader window) throws IOException;
 
@@ -36,14 +31,8 @@ public final class ReadCommands {
             WindowReader window = number == null ? client.latest() : client.window(number, Duration.ZERO);
             err().println("Window " + window.summary().window());
             print(window);
-            csv.flush();
+            flushRows();
             return 0;
-        }
-
-        final void row(@Nullable Object... values) {
-            csv.row(Arrays.stream(values)
-                    .map(value -> Objects.toString(value, ""))
-                    .toArray(String[]::new));
         }
     }
 
@@ -129,6 +118,18 @@ public final class ReadCommands {
         void print(WindowReader window) {
             row("label", "size", "growth");
             window.top(order, limit, maxSize).forEach(top -> row(top.label(), top.size(), top.growth()));
+        }
+    }
+
+    @Command(name = "busiest", description = "Print the accounts that most of a window's links name.")
+    public static final class Busiest extends Read {
+        @Option(names = "--limit", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
+        private int limit = 20;
+
+        @Override
+        void print(WindowReader window) {
+            row("account", "links");
+            window.busiest(limit).forEach(busy -> row(busy.account(), busy.links()));
         }
     }
 

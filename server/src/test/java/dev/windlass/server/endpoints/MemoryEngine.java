@@ -101,8 +101,10 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
-    public Optional<WindowSummary> nextWithInput(long afterWindow) {
-        throw new UnsupportedOperationException();
+    public synchronized Optional<WindowSummary> nextWithInput(long afterWindow) {
+        return Optional.ofNullable(input.higherKey(Math.max(afterWindow, firstOpen - settings.keptWindows() - 1)))
+                .filter(window -> window < firstOpen)
+                .map(window -> summary(window, Duration.ZERO));
     }
 
     @Override

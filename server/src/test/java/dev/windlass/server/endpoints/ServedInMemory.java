@@ -8,7 +8,11 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.lists.DenyList;
+import dev.windlass.server.lists.Watchlists;
 import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.MemoryMetadata;
+import dev.windlass.server.support.MemoryScratch;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,6 +44,9 @@ abstract class ServedInMemory {
             999,
             HEAP_BYTES);
 
+    static final Duration LEASE = Duration.ofMillis(300);
+
+    final MemoryMetadata metadata = new MemoryMetadata();
     MemoryEngine engine;
     Caller node;
     private HttpServer server;
@@ -64,6 +71,7 @@ abstract class ServedInMemory {
                 SETTINGS,
                 JobSpec.of(job),
                 JobSpec.of(job).load());
+        backend.attach(new Services(new DenyList(metadata, LEASE), new Watchlists(metadata), new MemoryScratch()));
         engine = new MemoryEngine(SETTINGS, JobPlan.of(job, Map.of()));
         server = HttpServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

@@ -1,0 +1,62 @@
+package dev.windlass.client;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A named list of accounts that the cluster stores. Until {@link #add} creates it, the other calls get a 404. */
+public final class Watchlist {
+    private static final String ALL = "/v1/watchlists";
+
+    /** A node sends something this often on a stream that has nothing to report. */
+    private static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+
+    public record Summary(String name, int size) {}
+
+    private record Overview(List<Summary> watchlists) {}
+
+    private final Transport transport;
+    private final String path;
+
+    Watchlist(Transport transport, String name) {
+        this.transport = transport;
+        this.path = ALL + "/" + Call.escape(name);
+    }
+
+    static List<Summary> all(Transport transport) {
+        return transport.json(Call.get(ALL), Overview.class).watchlists();
+    }
+
+    public List<String> accounts() {
+        return listFrom(Call.get(path));
+    }
+
+    /** Watches accounts in every window that is published from now on, and returns the whole list. */
+    public List<String> add(Collection<String> accounts) {
+        return listFrom(AccountList.post(path + "/add", accounts));
+    }
+
+    /** Returns the whole list. */
+    public List<String> remove(Collection<String> accounts) {
+        return listFrom(AccountList.post(path + "/remove", accounts));
+    }
+
+    /** Deletes the list, if it exists. */
+    public void delete() {
+        transport.json(Call.delete(path), Object.class);
+    }
+
+    /**
+     * Starts to follow the list's events.
+     *
+     * @param fromWindow the first window to report on, or null for the next to be published
+     */
+    public WatchFeed follow(@Nullable Long fromWindow) {
+        return new WatchFeed(transport, Call.get(path + "/events").taking(KEEP_ALIVE), fromWindow);
+    }
+
+    private List<String> listFrom(Call call) {
+        return transport.json(call, AccountList.class).accounts();
+    }
+}

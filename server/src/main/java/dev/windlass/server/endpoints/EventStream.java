@@ -1,0 +1,84 @@
+package dev.windlass.server.endpoints;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Json;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.text.Numbers;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Optional;
+
+/** A stream of server-sent events whose ids are windows, in order. */
+final class EventStream {
+    /** A silent stream gets a few bytes this often, which is also how a reader that has left is noticed. */
+    static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+
+    /** A stream outlasts a failover. After that it breaks, so that its reader tries another node. */
+    private static final Duration MAX_OUTAGE = Duration.ofSeconds(15);
+
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
+    record Gap(long from, long to) {}
+
+    interface Step {
+        /** Sends what there is to say from a window on, and returns the window to go on with. It may be repeated. */
+        long sendFrom(long window) throws IOException;
+    }
+
+    private final OutputStream out;
+
+    EventStream(Reply reply) {
+        out = reply.stream("text/event-stream");
+    }
+
+    /** Returns the first window that a reader asks for. */
+    static Optional<Long> askedStart(Call call) {
+        return call.header("Last-Event-ID", Numbers::parse)
+                .map(last -> last == Long.MAX_VALUE ? last : last + 1)
+                .or(() -> call.parameter("window", Numbers::parse));
+    }
+
+    /** Sends the headers, and takes steps until one fails for good. */
+    void follow(long first, Step step) throws IOException, InterruptedException {
+        out.flush();
+        long next = first;
+        long answeredNanos = System.nanoTime();
+        while (true) {
+            try {
+                next = step.sendFrom(next);
+                answeredNanos = System.nanoTime();
+            } catch (EngineException e) {
+                if (System.nanoTime() - answeredNanos > MAX_OUTAGE.toNanos()) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    void event(long window, Object data) throws IOException {
+        send("id: " + window + "\ndata: " + Json.toText(data));
+    }
+
+    void gap(long from, long to) throws IOException {
+        send("event: gap\nid: " + to + "\ndata: " + Json.toText(new Gap(from, to)));
+    }
+
+    /** Moves on the reader's {@code Last-Event-ID}. Without data, a browser raises no event. */
+    void progress(long window) throws IOException {
+        send("id: " + window);
+    }
+
+    void comment(String text) throws IOException {
+        send(": " + text);
+    }
+
+    private void send(String block) throws IOException {
+        out.write((block + "\n\n").getBytes(UTF_8));
+        out.flush();
+    }
+}

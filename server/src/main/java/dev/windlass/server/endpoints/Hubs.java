@@ -1,0 +1,77 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.Scratch;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.links.LinkCounter;
+import dev.windlass.server.text.Numbers;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Finds the accounts that glue everything together, and keeps their links out. */
+final class Hubs {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 1_000;
+    private static final int REMEMBERED_WINDOWS = 16;
+
+    record Busiest(long window, long links, List<LinkCounter.Count> accounts) {}
+
+    record Denied(List<String> accounts) {}
+
+    private final Backend backend;
+
+    /** A published window never changes, so a caller that gave up and asks again finds its answer here. */
+    private final LinkedHashMap<Long, List<LinkCounter.Count>> counted = new LinkedHashMap<>();
+
+    Hubs(Backend backend) {
+        this.backend = backend;
+    }
+
+    void busiest(Call call, Reply reply) {
+        backend.requireComponents();
+        int limit = call.parameter("limit", Numbers.between(1, MAX_LIMIT)).orElse(DEFAULT_LIMIT);
+        long window = backend.windowInPath(call);
+        long links = backend.engine().summary(window, Duration.ZERO).records();
+        if (window <= backend.latestWindow() - backend.settings().keptInputWindows()) {
+            throw EngineException.noLongerKept(window);
+        }
+        reply.json(new Busiest(
+                window, links, busiestOf(window, links).stream().limit(limit).toList()));
+    }
+
+    void denyList(Call call, Reply reply) {
+        reply.json(new Denied(backend.services().denyList().accounts()));
+    }
+
+    void deny(Call call, Reply reply) throws InterruptedException {
+        reply.json(new Denied(backend.services().denyList().add(Accounts.setInBody(call))));
+    }
+
+    void allow(Call call, Reply reply) throws InterruptedException {
+        reply.json(new Denied(backend.services().denyList().remove(Accounts.setInBody(call))));
+    }
+
+    /** A node counts one window at a time, which bounds the memory, scratch space and cores that counting takes. */
+    private synchronized List<LinkCounter.Count> busiestOf(long window, long links) {
+        List<LinkCounter.Count> busiest = counted.computeIfAbsent(window, _ -> count(window, links));
+        if (counted.size() > REMEMBERED_WINDOWS) {
+            counted.pollFirstEntry();
+        }
+        return busiest;
+    }
+
+    private List<LinkCounter.Count> count(long window, long links) {
+        Engine engine = backend.engine();
+        try (Scratch.Region scratch = backend.services().scratch().open()) {
+            LinkCounter counter = new LinkCounter(links, scratch);
+            engine.readInput(window, counter::add);
+            return counter.busiest(MAX_LIMIT);
+        } catch (UncheckedIOException e) {
+            throw EngineException.unavailable("This node has no scratch space to count in: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.windlass.server.lists;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.wire.StoredFormat;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accounts whose links are refused.
+ *
+ * <p>Ingest uses this node's copy for the length of a <em>lease</em>, counted from just before the copy was read. A
+ * change returns one lease after it was stored, when no node can be using an older copy. So nodes need not hear of
+ * changes, and one that is paused or cut off holds nobody up.
+ */
+public final class DenyList {
+    public static final int MAX_ACCOUNTS = 10_000;
+
+    /** Less the age at which a copy is renewed, this outlasts the election of a new leader among the voters. */
+    public static final Duration LEASE = Duration.ofSeconds(6);
+
+    private static final int RENEWALS_PER_LEASE = 12;
+
+    /** Allows for one node's monotonic clock running 2% faster than another's. */
+    private static final int DRIFT_DIVISOR = 50;
+
+    private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("deny-list", Stored.class, 1);
+
+    private record Stored(List<String> accounts) {}
+
+    private record Copy(Stored stored, AccountFilter filter, long readAtNanos) {
+        boolean isYoungerThan(Duration age) {
+            return System.nanoTime() - readAtNanos < age.toNanos();
+        }
+    }
+
+    private final StoredValue<Stored> value;
+    private final Duration lease;
+    private volatile @Nullable Copy copy;
+    private @Nullable CompletableFuture<Copy> renewal;
+
+    /** Every node of a cluster must use the same lease. */
+    public DenyList(Metadata metadata, Duration lease) {
+        this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, new Stored(List.of()));
+        this.lease = lease;
+    }
+
+    /** Returns the stored list, in the order of ids. */
+    public List<String> accounts() {
+        return value.read().accounts();
+    }
+
+    /** Returns the new list, once it is in force on every node. */
+    public List<String> add(Set<AccountId> accounts) throws InterruptedException {
+        return change(listed -> listed.addAll(accounts));
+    }
+
+    /** Returns the new list, once it is in force on every node. */
+    public List<String> remove(Set<AccountId> accounts) throws InterruptedException {
+        return change(listed -> listed.removeAll(accounts));
+    }
+
+    /**
+     * Returns a list with every change that had returned before this call. It waits for the voters only if the lease
+     * has run out, which under steady ingest takes an outage.
+     *
+     * @param onHeldUp told again and again while the voters are slow or silent
+     * @throws EngineException if this node cannot be sure of the list
+     */
+    public AccountFilter inForce(Runnable onHeldUp) throws InterruptedException {
+        Copy held = copy;
+        if (held != null && held.isYoungerThan(lease.dividedBy(RENEWALS_PER_LEASE))) {
+            return held.filter();
+        }
+        CompletableFuture<Copy> renewed = renew();
+        if (held == null || !held.isYoungerThan(lease)) {
+            held = await(renewed, onHeldUp);
+            if (!held.isYoungerThan(lease)) {
+                throw EngineException.unavailable("This node's copy of the deny-list was too old when it arrived");
+            }
+        }
+        return held.filter();
+    }
+
+    private List<String> change(Consumer<Set<AccountId>> edit) throws InterruptedException {
+        Stored changed = value.update(stored -> {
+            Set<AccountId> listed = new TreeSet<>(parse(stored));
+            edit.accept(listed);
+            ListFullException.requireAtMost(MAX_ACCOUNTS, listed.size(), "The deny-list", "accounts");
+            return new Stored(listed.stream().map(AccountId::toString).toList());
+        });
+        // Also if nothing changed: this may repeat a call that stored the change a moment ago.
+        Thread.sleep(lease.plus(lease.dividedBy(DRIFT_DIVISOR)));
+        return changed.accounts();
+    }
+
+    private synchronized CompletableFuture<Copy> renew() {
+        if (renewal == null || renewal.isDone()) {
+            renewal = CompletableFuture.supplyAsync(this::readCopy, Thread::startVirtualThread);
+        }
+        return renewal;
+    }
+
+    private Copy readCopy() {
+        long startNanos = System.nanoTime();
+        Stored stored = value.read();
+        Copy last = copy;
+        AccountFilter filter =
+                last != null && last.stored().equals(stored) ? last.filter() : AccountFilter.of(parse(stored));
+        Copy read = new Copy(stored, filter, startNanos);
+        copy = read;
+        return read;
+    }
+
+    private Copy await(CompletableFuture<Copy> renewed, Runnable onHeldUp) throws InterruptedException {
+        while (true) {
+            try {
+                return renewed.get(lease.toMillis() / RENEWALS_PER_LEASE, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException _) {
+                onHeldUp.run();
+            } catch (ExecutionException e) {
+                onHeldUp.run();
+                throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+            }
+        }
+    }
+
+    private static List<AccountId> parse(Stored stored) {
+        return stored.accounts().stream().map(AccountId::parse).toList();
+    }
+}

@@ -1,0 +1,73 @@
+package dev.windlass.server.lists;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.wire.StoredFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
+
+/** An immutable value under a metadata key that is never deleted. Any thread on any node may read or change it. */
+final class StoredValue<T> {
+    private static final int MAX_LOST_RACES = 20;
+
+    private record Known<T>(T value, int version) {}
+
+    private final Metadata metadata;
+    private final String key;
+    private final StoredFormat<T> format;
+    private final Known<T> initial;
+    private volatile Known<T> known;
+
+    StoredValue(Metadata metadata, String key, StoredFormat<T> format, T initial) {
+        this.metadata = metadata;
+        this.key = key;
+        this.format = format;
+        this.initial = new Known<>(initial, Metadata.ABSENT);
+        this.known = this.initial;
+    }
+
+    /** Returns a value with every change that was confirmed before this call. It is fetched only if it has changed. */
+    T read() {
+        return fetch().value();
+    }
+
+    /** Stores a change, which may be applied several times, and returns the new value. */
+    T update(UnaryOperator<T> change) {
+        for (int race = 0; race < MAX_LOST_RACES; race++) {
+            Known<T> before = fetch();
+            T after = change.apply(before.value());
+            if (after.equals(before.value())) {
+                return after;
+            }
+            byte[] bytes = format.encode(after);
+            ListFullException.requireAtMost(
+                    Metadata.MAX_VALUE_BYTES, bytes.length, "The " + format.description(), "bytes");
+            if (await(metadata.compareAndSet(key, before.version(), bytes))) {
+                return after;
+            }
+        }
+        throw new EngineException(
+                EngineException.Reason.OVERLOADED, "Too many calls are changing the " + format.description());
+    }
+
+    private Known<T> fetch() {
+        Known<T> last = known;
+        if (await(metadata.version(key)) != last.version()) {
+            last = await(metadata.read(key))
+                    .map(found -> new Known<>(format.decode(found.value()), found.version()))
+                    .orElse(initial);
+            known = last;
+        }
+        return last;
+    }
+
+    private <R> R await(CompletableFuture<R> answer) {
+        try {
+            return answer.join();
+        } catch (CompletionException e) {
+            throw EngineException.unavailable(
+                    "The voters, which keep the " + format.description() + ", do not answer: " + e.getCause());
+        }
+    }
+}
