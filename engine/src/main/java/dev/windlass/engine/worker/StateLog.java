@@ -11,6 +11,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
 import dev.windlass.engine.wire.StoredFormat;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -58,11 +59,16 @@ final class StateLog {
                 log.restoreImage(checkpoint);
             }
         }
+        List<WindowChanges> held = new ArrayList<>();
         journal.read(Span.ALL, records -> {
-            node.fibers().compute(1, () -> records.forEach(log::replay));
+            node.fibers().compute(1, () -> records.forEach(logged -> log.replay(logged, held)));
             return true;
         });
-        node.fibers().compute(1, () -> log.rollBackTo(base));
+        log.endsWithAborted = held.stream().anyMatch(changes -> changes.window() > base);
+        node.fibers().compute(1, () -> {
+            log.applyThrough(base, held);
+            log.rollBackTo(base);
+        });
         return log;
     }
 
@@ -142,15 +148,25 @@ final class StateLog {
         node.fibers().compute(1, () -> state.forgetBefore(checkpoint.window()));
     }
 
-    private void replay(Logged logged) {
+    /**
+     * Holds a record's changes back until the next record tells which of them count. Dropped ones must not be applied
+     * even for a moment: they may build on a dropped attempt at the checkpoint's window, whose rows were others.
+     */
+    private void replay(Logged logged, List<WindowChanges> held) {
         Changes changes = CHANGES.decode(logged.bytes());
+        applyThrough(changes.after(), held);
         state.rollBackTo(Math.max(changes.after(), forgottenBefore));
-        changes.windows().stream()
-                .filter(window -> window.window() > forgottenBefore)
-                .forEach(state::apply);
+        held.clear();
+        held.addAll(changes.windows());
         long lastWindow = changes.windows().isEmpty()
                 ? changes.after()
                 : changes.windows().getLast().window();
         extents.add(new Extents.Extent(lastWindow, logged.span(), logged.bytes().length));
+    }
+
+    private void applyThrough(long window, List<WindowChanges> held) {
+        held.stream()
+                .filter(changes -> changes.window() > forgottenBefore && changes.window() <= window)
+                .forEach(state::apply);
     }
 }
