@@ -7,25 +7,31 @@ package dev.windlass.engine;
  * @param cutEverySupersteps saves a loop this often, besides whenever it has run for some seconds
  * @param segmentBytes the size at which a journal moves on to a new ledger
  * @param gridFromNodes from this many nodes on, messages travel by row and column instead of directly
+ * @param passRecordsPerNode an early pass of fewer records than these costs more in barriers than it saves
  */
-public record Tuning(long bufferBytes, int cutEverySupersteps, long segmentBytes, int gridFromNodes) {
+public record Tuning(
+        long bufferBytes, int cutEverySupersteps, long segmentBytes, int gridFromNodes, long passRecordsPerNode) {
     public static Tuning defaults() {
-        return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40);
+        return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000);
     }
 
     public Tuning withBufferBytes(long bytes) {
-        return new Tuning(bytes, cutEverySupersteps, segmentBytes, gridFromNodes);
+        return new Tuning(bytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode);
     }
 
     public Tuning withCutEverySupersteps(int supersteps) {
-        return new Tuning(bufferBytes, supersteps, segmentBytes, gridFromNodes);
+        return new Tuning(bufferBytes, supersteps, segmentBytes, gridFromNodes, passRecordsPerNode);
     }
 
     public Tuning withSegmentBytes(long bytes) {
-        return new Tuning(bufferBytes, cutEverySupersteps, bytes, gridFromNodes);
+        return new Tuning(bufferBytes, cutEverySupersteps, bytes, gridFromNodes, passRecordsPerNode);
     }
 
     public Tuning withGridFromNodes(int nodes) {
-        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, nodes);
+        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, nodes, passRecordsPerNode);
+    }
+
+    public Tuning withPassRecordsPerNode(long records) {
+        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, records);
     }
 }

@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
@@ -22,7 +21,7 @@ final class Committer {
 
     private final Catalog catalog;
     private final Roster roster;
-    private final EngineSettings settings;
+    private final NodeContext node;
     private EarlyPasses early;
     private long batches;
     private @Nullable Batch batch;
@@ -32,8 +31,8 @@ final class Committer {
 
     Committer(NodeContext node, Roster roster) {
         this.catalog = node.catalog();
-        this.settings = node.settings();
-        this.early = new EarlyPasses(settings, CarriedState.NO_WINDOW);
+        this.node = node;
+        this.early = new EarlyPasses(node, CarriedState.NO_WINDOW);
         this.roster = roster;
     }
 
@@ -65,7 +64,7 @@ final class Committer {
                 .toList());
         boolean ready = reports.stream().allMatch(report -> report.loop().ready());
         if (early.window() != control.published() + 1) {
-            early = new EarlyPasses(settings, control.published() + 1);
+            early = new EarlyPasses(node, control.published() + 1);
         }
         if (waiting.isEmpty()) {
             if (ready

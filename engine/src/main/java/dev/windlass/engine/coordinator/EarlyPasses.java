@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.api.LoopContext;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 
 /**
@@ -13,10 +14,8 @@ import dev.windlass.engine.protocol.Report;
  * once it is sealed and the passes have taken as many records as it holds.
  */
 final class EarlyPasses {
-    /** A pass of fewer records than these costs more in barriers than it saves. */
-    private static final long RECORDS_PER_NODE = 100_000;
-
-    private static final long MIN_RECORDS = 500_000;
+    /** A smaller cluster waits for as many records as one of this size. */
+    private static final int MIN_NODES = 5;
 
     /** By this long after a window's end, punctual clients have sent their last records for it. */
     private static final long SETTLE_MILLIS = 250;
@@ -28,12 +27,14 @@ final class EarlyPasses {
     private static final int LEFT_OVER_DIVISOR = 100;
 
     private final EngineSettings settings;
+    private final long passRecords;
     private final long window;
     private int passes;
     private Report.Result done = new Report.Result(0, 0, new long[0]);
 
-    EarlyPasses(EngineSettings settings, long window) {
-        this.settings = settings;
+    EarlyPasses(NodeContext node, long window) {
+        this.settings = node.settings();
+        this.passRecords = node.tuning().passRecordsPerNode() * Math.max(MIN_NODES, settings.nodes());
         this.window = window;
     }
 
@@ -67,6 +68,6 @@ final class EarlyPasses {
                 grace - SETTLE_MILLIS,
                 Math.min(MIN_LEAD_MILLIS, settings.window().toMillis() / 2));
         boolean closesSoon = clock == ClockMode.WALL && clusterTime >= settings.startOf(window + 1) + grace - lead;
-        return closesSoon || waiting >= Math.max(MIN_RECORDS, RECORDS_PER_NODE * settings.nodes());
+        return closesSoon || waiting >= passRecords;
     }
 }

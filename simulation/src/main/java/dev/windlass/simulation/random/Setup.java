@@ -5,6 +5,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.Relay;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.World;
@@ -44,13 +45,17 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
                 .withBufferBytes(world.pick(List.of(1L, 1L << 10, 1L << 20)))
                 .withSegmentBytes(world.pick(List.of(1L << 8, 1L << 11, 1L << 20)))
                 .withCutEverySupersteps(world.pick(List.of(1, 3, 1_000)))
-                .withGridFromNodes(world.pick(List.of(2, 100)));
+                .withGridFromNodes(world.pick(List.of(2, 100)))
+                .withPassRecordsPerNode(world.pick(List.of(0L, 1L, 100_000L)));
     }
 
     private static Workload drawWorkload(World world) {
         RandomGenerator random = world.random();
         if (world.chance(0.3)) {
             return new Components(world.pick(List.of(ComponentsJob.values())), world.pick(List.of(30, 300)));
+        }
+        if (world.chance(0.4)) {
+            return new Relay(random.nextInt(2, 40), random.nextInt(0, 4));
         }
         return new Sums(random.nextInt(2, 40), random.nextInt(1, 8), random.nextInt(1, 5), true);
     }

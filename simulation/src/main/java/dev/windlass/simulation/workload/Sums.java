@@ -9,17 +9,13 @@ import dev.windlass.api.Format;
 import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Keys;
-import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
-import dev.windlass.api.Routing;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableSpec;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -65,23 +61,12 @@ public record Sums(int keys, int rounds, int fanOut, boolean archives) implement
     static final ArchiveSpec DEPOSITS = new ArchiveSpec("deposits", 3);
 
     private static final List<Query> QUERIES = List.of(
-            listing("balance", state -> state.table(BALANCES)),
-            listing("latest", state -> state.table(LATEST)),
-            listing(
+            Listings.of("balance", state -> state.table(BALANCES)),
+            Listings.of("latest", state -> state.table(LATEST)),
+            Listings.of(
                     "deposit",
                     state -> state.archive(DEPOSITS)
                             .read(0, state.archive(DEPOSITS).size())));
-
-    private static Query listing(String name, Function<PartitionView, RowView> source) {
-        return new Query(name, Routing.BY_KEY, (_, state) -> {
-            RowView rows = source.apply(state);
-            Rows answer = new Rows(rows.width());
-            for (int row = 0; row < rows.size(); row++) {
-                answer.addCopy(rows, row);
-            }
-            return answer;
-        });
-    }
 
     @Override
     public void define(Dataflow flow) {
@@ -102,10 +87,6 @@ public record Sums(int keys, int rounds, int fanOut, boolean archives) implement
         return Keys.mix(weight + branch);
     }
 
-    static String fact(String kind, long first, long second, long third) {
-        return kind + " " + first + " " + second + " " + third;
-    }
-
     @Override
     public JobPlan plan() {
         return JobPlan.of(this, Map.of());
@@ -118,14 +99,7 @@ public record Sums(int keys, int rounds, int fanOut, boolean archives) implement
 
     @Override
     public List<String> read(PublishedWindow window) {
-        List<String> facts = new ArrayList<>();
-        for (Query query : QUERIES) {
-            for (Rows rows : window.askAll(query, new Rows(1))) {
-                for (int row = 0; row < rows.size(); row++) {
-                    facts.add(fact(query.name(), rows.get(row, 0), rows.get(row, 1), rows.get(row, 2)));
-                }
-            }
-        }
+        List<String> facts = Listings.read(window, QUERIES);
         facts.add("total " + window.total(ALL_BALANCES));
         return facts;
     }

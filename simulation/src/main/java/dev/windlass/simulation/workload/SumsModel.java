@@ -24,7 +24,7 @@ final class SumsModel implements Workload.Model {
         for (int row = 0; row < records.size(); row++) {
             weights.merge(records.get(row, 1), records.get(row, 2), Long::sum);
             if (job.archives()) {
-                deposits.add(Sums.fact("deposit", records.get(row, 0), records.get(row, 1), records.get(row, 2)));
+                deposits.add(Listings.fact("deposit", records.get(row, 0), records.get(row, 1), records.get(row, 2)));
             }
         }
         weights.replaceAll((key, weight) -> weight + balances.getOrDefault(key, 0L));
@@ -39,7 +39,7 @@ final class SumsModel implements Workload.Model {
         long lastRoundWeight = sum(weights);
         earned.forEach((key, weight) -> {
             balances.merge(key, weight + lastRoundWeight, Long::sum);
-            latest.put(key, Sums.fact("latest", key, window, weight + lastRoundWeight));
+            latest.put(key, Listings.fact("latest", key, window, weight + lastRoundWeight));
         });
     }
 
@@ -64,7 +64,8 @@ final class SumsModel implements Workload.Model {
     public List<String> facts() {
         List<String> facts = new ArrayList<>(deposits);
         facts.addAll(latest.values());
-        balances.forEach((key, balance) -> facts.add(Sums.fact("balance", key, balance, visits.getOrDefault(key, 0L))));
+        balances.forEach(
+                (key, balance) -> facts.add(Listings.fact("balance", key, balance, visits.getOrDefault(key, 0L))));
         facts.add("total " + sum(balances));
         return facts;
     }

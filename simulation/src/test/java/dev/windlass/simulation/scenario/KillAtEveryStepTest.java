@@ -3,24 +3,35 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Rows;
+import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.Relay;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.NodeProcess;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Most tests here repeat one run, with the kill one step later each time, until the run ends before the kill. */
 class KillAtEveryStepTest {
     private static final int DOWN_MILLIS = 5_000;
+    private static final int MILLIS_BETWEEN_PASSES = 300;
+
+    /** Each node takes most steps, so one in every few still reaches each kind. */
+    private static final int OPERATIONS_BETWEEN_KILLS = 7;
 
     enum Victim {
         /** The node that is about to take the step. */
@@ -96,6 +107,53 @@ class KillAtEveryStepTest {
         return stepsSeen[0] > step;
     }
 
+    @ParameterizedTest
+    @CsvSource({"MANUAL,ACTOR", "MANUAL,COORDINATOR", "MANUAL,EVERY_NODE", "WALL,ACTOR_JUST_AFTER", "WALL,EVERY_NODE"})
+    void aKillAnywhereInThePassesOverAWindowChangesNoResult(ClockMode clock, Victim victim) {
+        Set<Integer> interruptedPasses = new TreeSet<>();
+
+        runsUntilNoKill(run -> passesWithKillAt(clock, victim, run * OPERATIONS_BETWEEN_KILLS, interruptedPasses));
+
+        assertThat(interruptedPasses).contains(0, 1, 2);
+    }
+
+    /** Restarts every node afterwards, so that the journals of dropped and repeated passes are read back too. */
+    private static boolean passesWithKillAt(ClockMode clock, Victim victim, int step, Set<Integer> interruptedPasses) {
+        Scenario s = new Scenario(step);
+        s.clock = clock;
+        s.partitions = 5;
+        s.workload = new Relay(30, 1);
+        s.tuning = s.tuning.withPassRecordsPerNode(1);
+        int[] stepsSeen = {0};
+        s.run(() -> {
+            long window = s.clients.watermark().now() / s.windowMillis + 2;
+            s.submit(window - 1, 10);
+            s.clients.publish(window - 1);
+            int coordinator = s.clients.status().coordinator();
+            int[] pass = {0};
+            s.probe.superstep = (place, _) -> pass[0] = place.pass();
+            s.meter().set((operation, actor) -> {
+                if (operation != Operation.CONTROL_FRAME
+                        && s.clients.reader().shown() < window
+                        && stepsSeen[0]++ == step) {
+                    interruptedPasses.add(pass[0]);
+                    kill(s, victim, actor, s.cluster.process(coordinator));
+                }
+                return stepsSeen[0] > step;
+            });
+            // The last batch is too small for an early pass on the manual clock, so it is left for the close.
+            for (int records : List.of(10, 10, 2)) {
+                s.submit(window, records);
+                s.world.sleep(MILLIS_BETWEEN_PASSES);
+            }
+            s.clients.publish(window);
+            s.clients.readWhole(window);
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), DOWN_MILLIS));
+            s.clients.verify(2);
+        });
+        return stepsSeen[0] > step;
+    }
+
     /** The job need not be deterministic. Here its first attempt writes to partitions that its second leaves alone. */
     @Test
     void changesThatWereSyncedButNeverCommittedDoNotComeBackAfterARestart() {
@@ -121,6 +179,42 @@ class KillAtEveryStepTest {
             s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), DOWN_MILLIS));
             s.clients.verify(1);
         });
+        assertThat(firstAttempt[0]).isFalse();
+    }
+
+    /** The dropped attempt's window 2 writes to rows that only its own window 1 had added. */
+    @Test
+    void aDroppedBatchIsNotReplayedOnTopOfACheckpointOfItsFirstWindow() {
+        Scenario s = new Scenario(1);
+        s.partitions = 5;
+        s.keptWindows = 2;
+        s.tuning = s.tuning.withSegmentBytes(1 << 8);
+        boolean[] firstAttempt = {true};
+        s.probe.finish = (place, finish) -> {
+            if (firstAttempt[0] && place.window() > 0 && place.stage() > Scenario.SUMS_LOOP) {
+                Table balances = finish.table(new TableSpec("balances", 3));
+                LongStream.range(-100, 0).forEach(key -> balances.set(balances.insert(key), 1, place.window()));
+            }
+        };
+        s.run(() -> {
+            s.submit(0, 1);
+            s.clients.publish(0);
+            s.submit(1, 2_000);
+            s.submit(2, 1);
+            int[] appends = {0};
+            s.meter().set((operation, actor) -> {
+                if (operation == Operation.LEDGER_APPEND && ++appends[0] == s.partitions) {
+                    firstAttempt[0] = false;
+                    s.crash(actor, DOWN_MILLIS);
+                }
+                return !firstAttempt[0];
+            });
+            s.clients.publish(3);
+            s.world.sleep(2 * DOWN_MILLIS);
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), DOWN_MILLIS));
+            s.clients.verify(1);
+        });
+
         assertThat(firstAttempt[0]).isFalse();
     }
 

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /** Lets a test act just before the calls that the engine makes on a job's loops. */
 final class Probe {
     /** A loop's place in its job and cluster. */
-    record Place(int stage, long window, int partition) {}
+    record Place(int stage, long window, int pass, int partition) {}
 
     interface Listener<T> {
         void before(Place place, T call);
@@ -37,7 +37,7 @@ final class Probe {
     }
 
     private Loop probed(int stage, LoopContext context, Loop loop) {
-        Place place = new Place(stage, context.window(), context.partition());
+        Place place = new Place(stage, context.window(), context.pass(), context.partition());
         return new Loop() {
             @Override
             public void prepare(Rows batch) {
