@@ -31,6 +31,7 @@ final class LocalBookie implements AutoCloseable {
     private static final ByteBufAllocator ALLOCATOR = new BoundedAllocator();
 
     private final CheckedStorage storage = new CheckedStorage();
+    private final OpenIndexes indexes = new OpenIndexes();
     private long lastCollectionNanos = System.nanoTime();
     private @Nullable GuardedBookie bookie;
     private @Nullable BookieServer server;
@@ -43,7 +44,10 @@ final class LocalBookie implements AutoCloseable {
         createLayout(settings);
         LedgerDirsManager directories = new LedgerDirsManager(settings, settings.getLedgerDirs(), new NeverFull());
         LiveLedgers live = new LiveLedgers(catalog, config.id(), storage);
-        storage.initialize(settings, live, directories, directories, NullStatsLogger.INSTANCE, ALLOCATOR);
+        OpenIndexes.requireReadable(
+                settings, directories.getAllLedgerDirs().getFirst().toPath());
+        indexes.collect(() ->
+                storage.initialize(settings, live, directories, directories, NullStatsLogger.INSTANCE, ALLOCATOR));
         storage.setCheckpointSource(CheckpointSource.DEFAULT);
         try {
             bookie = new GuardedBookie(settings, storage, directories, ALLOCATOR, catalog, space, onDamage);
@@ -86,6 +90,7 @@ final class LocalBookie implements AutoCloseable {
             bookie.shutdown();
         }
         storage.shutdown();
+        indexes.close();
     }
 
     private static void createLayout(ServerConfiguration settings) throws IOException {

@@ -123,6 +123,24 @@ class BadDiskTest {
                 () -> Files.notExists(cluster.dataDir(2).resolve("ledgers/damaged")));
     }
 
+    /** The store opens its parts in turn, so those before the damaged one are open when it fails. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/current/ledgers/MANIFEST-", "/current/locations/MANIFEST-", "/current/locations/CURRENT"})
+    void aStoreThatOpensOnlyInPartIsRefilled(String damagedName) throws Exception {
+        List<Long> ledgers = List.of(write(cluster.node(0), 60).id());
+        cluster.stop(2);
+        List<Path> damaged = cluster.files(2).stream()
+                .filter(file -> file.toString().contains(damagedName))
+                .toList();
+        assertThat(damaged).isNotEmpty();
+        for (Path file : damaged) {
+            Damage.BITS_FLIPPED.applyTo(file);
+        }
+        cluster.start(2);
+
+        assertNodeTwoAloneHolds(ledgers, 60);
+    }
+
     @ParameterizedTest
     @EnumSource
     void damagedEntriesAreNeverReturnedAndAreFetchedAgain(Damage damage) throws Exception {
