@@ -52,6 +52,7 @@ final class Coordinator {
     private final Cell<Control> cell;
     private final Roster roster;
     private final Herald herald;
+    private final SlowNodes slowNodes;
     private final Membership membership;
     private final WallCloser wallCloser;
     private final HistoryPages pages;
@@ -80,23 +81,28 @@ final class Coordinator {
         this.committer = new Committer(node, roster);
         this.herald =
                 new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
-        this.membership = new Membership(fibers, roster);
+        this.slowNodes = new SlowNodes(roster, node.settings().nodes());
+        this.membership = new Membership(fibers, roster, slowNodes);
         this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
         this.pages = new HistoryPages(fibers, node.platform().metadata());
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
     }
 
-    /** Returns when this node has resigned, or throws {@link EngineException} when it has been deposed. */
-    void run() {
+    /** Returns why this node has resigned, or throws {@link EngineException} when it has been deposed. */
+    String run() {
         Scope rounds = fibers.newScope();
         rounds.spawn(this::keepRounds);
         try {
             while (roster.round() - lastMajorityRound < RESIGN_AFTER_ROUNDS) {
+                if (isTooSlowForOffice()) {
+                    return "it is far slower than the other nodes";
+                }
                 hasNews = false;
                 decide();
                 news.await(() -> hasNews, Math.clamp(millisUntilDue(), 1, TICK_MILLIS));
             }
+            return "it does not hear a majority of the voters";
         } finally {
             rounds.cancel();
             wroteAt = -LEASE_MILLIS;
@@ -173,8 +179,25 @@ final class Coordinator {
                 () -> roster.all(cell.value().plan(), report -> report.echo() >= sequence), 2 * herald.roundMillis());
     }
 
+    /** It first drops itself from the plan, so that its successor need not find out again that it is slow. */
+    private boolean isTooSlowForOffice() {
+        return slowNodes.isSlow(node.id())
+                && hasPlanned
+                && roster.round() >= RESIGN_AFTER_ROUNDS
+                && cell.value().plan().members().stream().noneMatch(member -> member.node() == node.id());
+    }
+
+    private boolean windowsWait() {
+        Watermark watermark = cell.value().watermark();
+        long dueBelow =
+                watermark.clock() == ClockMode.MANUAL ? watermark.firstOpen() : wallCloser.firstNotDue(clusterTime());
+        return !cancelled
+                && failure.isEmpty()
+                && (committer.batch() != null || cell.value().published() + 1 < dueBelow);
+    }
+
     private Diagnosis diagnose() {
-        return new Diagnosis(cell.value(), roster, node.settings(), committer.batch(), failure, cancelled);
+        return new Diagnosis(cell.value(), roster, slowNodes, node.settings(), committer.batch(), failure, cancelled);
     }
 
     private void decide() {
@@ -255,12 +278,13 @@ final class Coordinator {
             retryAt = Long.MAX_VALUE;
             membership.noteReplanned(before.plan(), after.plan());
             LOG.info(
-                    "Epoch {}: {} of {} nodes work on from window {}; down: {}",
+                    "Epoch {}: {} of {} nodes work on from window {}; down: {}; slow: {}",
                     after.plan().epoch(),
                     after.plan().members().size(),
                     node.settings().nodes(),
                     after.published() + 1,
-                    roster.nodes().filter(roster::isDown).boxed().toList());
+                    roster.nodes().filter(roster::isDown).boxed().toList(),
+                    roster.nodes().filter(slowNodes::isSlow).boxed().toList());
         }
         if (after.published() > before.published()) {
             committedAt = fibers.now();
@@ -301,6 +325,7 @@ final class Coordinator {
         while (true) {
             if (fibers.now() - wroteAt < SILENT_AFTER_MILLIS) {
                 roster.startRound();
+                slowNodes.startRound(windowsWait());
                 herald.announce();
                 lastMajorityRound = roster.hearsMajorityOfVoters() ? roster.round() : lastMajorityRound;
             }

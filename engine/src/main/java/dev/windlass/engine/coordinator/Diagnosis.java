@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 record Diagnosis(
         Control control,
         Roster roster,
+        SlowNodes slowNodes,
         EngineSettings settings,
         @Nullable Batch batch,
         String failure,
@@ -62,7 +63,11 @@ record Diagnosis(
         if (!control.plan().members().contains(new Plan.Member(node, report.incarnation()))) {
             String why = report.unreachable().length > 0
                     ? "cannot reach nodes " + Arrays.toString(report.unreachable())
-                    : report.copies() == Ledgers.Copies.DISK_FULL ? FULL_DISK : "waits to be given partitions";
+                    : report.copies() == Ledgers.Copies.DISK_FULL
+                            ? FULL_DISK
+                            : slowNodes.isSlow(node)
+                                    ? "is far slower than the other nodes"
+                                    : "waits to be given partitions";
             return new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.EXCLUDED, 0, why);
         }
         String problem = problemOf(report).orElseGet(() -> switch (report.copies()) {

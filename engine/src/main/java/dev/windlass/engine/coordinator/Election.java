@@ -72,8 +72,8 @@ public final class Election {
                         node.id(),
                         cell.value().term());
                 coordinator = new Coordinator(node, cell, predecessor, claimedAt);
-                coordinator.run();
-                LOG.warn("Node {} resigns as coordinator: it does not hear a majority of the voters", node.id());
+                String reason = coordinator.run();
+                LOG.warn("Node {} resigns as coordinator: {}", node.id(), reason);
             } catch (EngineException e) {
                 LOG.debug("Node {} is not the coordinator: {}", node.id(), e.getMessage());
             }

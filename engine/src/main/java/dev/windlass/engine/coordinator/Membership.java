@@ -37,6 +37,7 @@ final class Membership {
 
     private final Fibers fibers;
     private final Roster roster;
+    private final SlowNodes slowNodes;
     private final Map<Integer, Ban> bans = new TreeMap<>();
     private long nextStuckAt;
     private long joinersWaitingSince = Long.MAX_VALUE;
@@ -44,9 +45,10 @@ final class Membership {
     /** Keeps a node out for longer each time that it fails soon after the last. */
     private record Ban(int strikes, long until) {}
 
-    Membership(Fibers fibers, Roster roster) {
+    Membership(Fibers fibers, Roster roster, SlowNodes slowNodes) {
         this.fibers = fibers;
         this.roster = roster;
+        this.slowNodes = slowNodes;
     }
 
     /**
@@ -73,6 +75,7 @@ final class Membership {
         }
 
         able.values().removeIf(member -> !current.contains(member) && isBanned(member.node()));
+        removeSlow(able, current);
         removeConflicts(able, current);
         stuckMember(plan).ifPresent(able::remove);
         List<Plan.Member> survivors =
@@ -89,6 +92,10 @@ final class Membership {
     void noteReplanned(Plan old, Plan next) {
         long now = fibers.now();
         Set<Integer> staying = next.members().stream().map(Plan.Member::node).collect(Collectors.toSet());
+        if (old.members().stream()
+                .anyMatch(member -> !staying.contains(member.node()) && slowNodes.holdsUpWindows(member.node()))) {
+            slowNodes.noteDrop();
+        }
         for (Plan.Member member : old.members()) {
             if (!staying.contains(member.node())) {
                 Ban last = bans.get(member.node());
@@ -112,6 +119,16 @@ final class Membership {
                 .toList();
         if (withRoom.size() >= MIN_NODES_WITH_ROOM && 2 * withRoom.size() > able.size()) {
             able.keySet().retainAll(new HashSet<>(withRoom));
+        }
+    }
+
+    /** A slow member goes once it holds up windows, and a slow node is not let in, as long as a faster one can work. */
+    private void removeSlow(Map<Integer, Plan.Member> able, Set<Plan.Member> current) {
+        if (!able.keySet().stream().allMatch(slowNodes::isSlow)) {
+            able.values()
+                    .removeIf(member -> current.contains(member)
+                            ? slowNodes.holdsUpWindows(member.node())
+                            : slowNodes.isSlow(member.node()));
         }
     }
 

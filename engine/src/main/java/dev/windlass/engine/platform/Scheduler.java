@@ -40,6 +40,9 @@ public interface Scheduler {
     /** Runs {@code work}, which never parks, beside the fibers. The future fails with whatever it throws. */
     CompletableFuture<Void> compute(Runnable work);
 
+    /** Does the same few milliseconds of work on every node, beside the fibers and without queueing behind any other. */
+    CompletableFuture<Void> doStandardWork();
+
     /** Returns how many calls of {@link #compute} can usefully run at once. */
     int cores();
 }

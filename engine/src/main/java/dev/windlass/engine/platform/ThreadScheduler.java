@@ -7,6 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,10 +19,18 @@ public final class ThreadScheduler implements Scheduler {
     /** Threads beyond the cores, so that a short query does not queue behind the steps of a loop. */
     private static final int SPARE_THREADS = 2;
 
+    /** A checksum is native code from the first call on, so its time does not depend on what has been compiled. */
+    private static final int STANDARD_WORK_CHECKSUMS = 1_000;
+
+    private static final int STANDARD_WORK_BYTES = 64 << 10;
+
     private final ReentrantLock turn = new ReentrantLock();
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
     private final ExecutorService computeThreads;
+    private final ExecutorService standardWorkThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("standard-work").daemon().factory());
+    private final CRC32 checksum = new CRC32();
     private final int cores;
 
     public ThreadScheduler(int cores) {
@@ -82,6 +91,18 @@ public final class ThreadScheduler implements Scheduler {
     @Override
     public CompletableFuture<Void> compute(Runnable work) {
         return CompletableFuture.runAsync(work, computeThreads);
+    }
+
+    @Override
+    public CompletableFuture<Void> doStandardWork() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    byte[] bytes = new byte[STANDARD_WORK_BYTES];
+                    for (int count = 0; count < STANDARD_WORK_CHECKSUMS; count++) {
+                        checksum.update(bytes);
+                    }
+                },
+                standardWorkThread);
     }
 
     @Override

@@ -47,6 +47,7 @@ public final class Worker {
     private final ComputeThreads threads;
     private final Permits soleAttempt;
     private final Signal changed;
+    private final Pace pace;
     private @Nullable Attempt attempt;
     private long adoptedEpoch;
     private long reportSequence;
@@ -61,6 +62,7 @@ public final class Worker {
                 new ComputeThreads(node.fibers(), node.platform().scheduler().cores(), new AtomicLong());
         this.soleAttempt = new Permits(node.fibers(), 1);
         this.changed = new Signal(node.fibers());
+        this.pace = new Pace(node.fibers(), node.platform().scheduler());
         this.shared = new Partition.Shared(
                 admission,
                 new Permits(node.fibers(), node.platform().scheduler().cores()),
@@ -207,6 +209,7 @@ public final class Worker {
                                     attempt == null ? new Report.Looping(false, "", "", null) : attempt.report(),
                                     node.rpc().unreachableNodes(),
                                     node.platform().ledgers().copies(),
+                                    pace.standardWorkMillis(),
                                     partitions.values().stream()
                                             .map(Partition::trouble)
                                             .filter(trouble -> !trouble.isEmpty())

@@ -13,6 +13,7 @@ final class SimScheduler implements Scheduler {
     private static final int CORES = 2;
     private static final int MAX_COMPUTE_MICROS = 400;
     private static final int MAX_LONG_COMPUTE_MICROS = 20_000;
+    private static final int STANDARD_WORK_MICROS = 4_000;
     private static final double LONG_COMPUTE_CHANCE = 0.005;
     private static final long LONGEST_TIMER_MILLIS = 1L << 40;
 
@@ -78,6 +79,13 @@ final class SimScheduler implements Scheduler {
                 }
             });
         }
+        return done;
+    }
+
+    @Override
+    public CompletableFuture<Void> doStandardWork() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        process.after(process.machine().slowed(STANDARD_WORK_MICROS) + computeMicros(), () -> done.complete(null));
         return done;
     }
 

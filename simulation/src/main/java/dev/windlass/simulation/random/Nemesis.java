@@ -1,7 +1,6 @@
 package dev.windlass.simulation.random;
 
 import dev.windlass.simulation.check.Clients;
-import dev.windlass.simulation.check.Invariant;
 import dev.windlass.simulation.check.Watermark;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.Operation;
@@ -20,7 +19,6 @@ import java.util.List;
 final class Nemesis {
     private static final int MAX_FAULT_MILLIS = 16_000;
     private static final int MAX_FLAP_MILLIS = 2_500;
-    private static final int MAX_SLOW_WINDOW_MILLIS = 600_000;
     private static final int FLAPS = 5;
     private static final long MAX_CLOCK_JUMP_MILLIS = 86_400_000;
 
@@ -100,24 +98,9 @@ final class Nemesis {
         if (fault == Fault.FLAP) {
             Fault flapping = world.pick(FLAPPING);
             world.start(() -> flapForEver(flapping, node));
-        } else if (fault == Fault.SLOW_NODE) {
-            slowUntilAWindowIsPublished(node);
         } else {
             strike(fault, node);
         }
-    }
-
-    /** A slow node stays a member and sets the pace, so it must not stop windows, but they need not keep up. */
-    private void slowUntilAWindowIsPublished(int node) {
-        Runnable cure = strike(Fault.SLOW_NODE, node);
-        world.sleep(MAX_FLAP_MILLIS);
-        long before = clients.reader().shown();
-        long deadline = world.millis() + MAX_SLOW_WINDOW_MILLIS;
-        while (clients.reader().shown() == before) {
-            Invariant.MAKES_PROGRESS.check(world.millis() < deadline, () -> "Slow node " + node + " stalls windows");
-            world.sleep(MAX_FLAP_MILLIS);
-        }
-        cure.run();
     }
 
     private void flapForEver(Fault fault, int node) {

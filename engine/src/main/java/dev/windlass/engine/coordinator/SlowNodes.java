@@ -1,0 +1,79 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.protocol.Report;
+import java.util.Arrays;
+
+/**
+ * Finds the nodes that answer, but are so slow that the cluster is better off without them.
+ *
+ * <p>A node is judged by its time for a standard piece of work against its peers', and never by its time for the job. So
+ * neither a heavy partition nor a load on all nodes makes one slow, and one that is out can show that it has recovered.
+ */
+final class SlowNodes {
+    /** A node whose own job fills all its cores still gets a far larger share of one than this. */
+    private static final int SLOW_FACTOR = 10;
+
+    /** Keeps a delay of a few time slices from counting, where the peers are very fast. */
+    private static final long MIN_USUAL_MILLIS = 8;
+
+    /** Dropping a node costs a restore, so windows must have waited for 5 s on end. */
+    private static final int DROP_AFTER_ROUNDS = 20;
+
+    private static final int MAX_DOUBLINGS = 10;
+    private static final int FORGET_AFTER_ROUNDS = 2_400;
+
+    private final Roster roster;
+    private final boolean[] slow;
+    private final int[] waitedRounds;
+    private int recentDrops;
+    private long lastDropRound;
+
+    SlowNodes(Roster roster, int nodes) {
+        this.roster = roster;
+        this.slow = new boolean[nodes];
+        this.waitedRounds = new int[nodes];
+    }
+
+    /** Compares the nodes anew. {@code windowsWait} says that a window is being run, or is due and not published. */
+    void startRound(boolean windowsWait) {
+        long[] millis = roster.nodes()
+                .mapToLong(node ->
+                        roster.live(node).map(Report::standardWorkMillis).orElse(0L))
+                .toArray();
+        long[] sorted = roster.nodes()
+                .filter(node -> roster.live(node).isPresent())
+                .mapToLong(node -> millis[node])
+                .sorted()
+                .toArray();
+        // The upper median, so that fewer than half of the nodes can be slow.
+        long usual = Math.max(MIN_USUAL_MILLIS, sorted.length == 0 ? 0 : sorted[sorted.length / 2]);
+        for (int node = 0; node < slow.length; node++) {
+            // A slow node must get well below the limit again, or one near it would come and go.
+            slow[node] = millis[node] > usual * (slow[node] ? SLOW_FACTOR / 2 : SLOW_FACTOR);
+            waitedRounds[node] = slow[node] && windowsWait ? waitedRounds[node] + 1 : 0;
+        }
+        if (roster.round() - lastDropRound > FORGET_AFTER_ROUNDS + roundsBeforeDrop()) {
+            recentDrops = 0;
+        }
+    }
+
+    boolean isSlow(int node) {
+        return slow[node];
+    }
+
+    /** Tells whether windows have waited for so long, while a node was slow, that it should lose its work. */
+    boolean holdsUpWindows(int node) {
+        return waitedRounds[node] >= roundsBeforeDrop();
+    }
+
+    /** Doubles the wait before the next drop, in case slowness follows the partitions, as a full heap would. */
+    void noteDrop() {
+        recentDrops++;
+        lastDropRound = roster.round();
+        Arrays.fill(waitedRounds, 0);
+    }
+
+    private int roundsBeforeDrop() {
+        return DROP_AFTER_ROUNDS << Math.min(recentDrops, MAX_DOUBLINGS);
+    }
+}
