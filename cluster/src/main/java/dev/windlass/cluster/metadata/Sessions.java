@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class Sessions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
     private static final Duration STEP = Duration.ofMillis(100);
+    /** While no voter works, a whole cluster tries about this often, so that it does not crowd out their election. */
+    private static final int CLUSTER_TRIES_PER_SECOND = 1_000;
+
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(3);
     /** How long a retired session stays open for the answers that it still owes. */
     private static final Duration LINGER = Duration.ofSeconds(1);
@@ -38,17 +41,23 @@ final class Sessions implements AutoCloseable {
     /** This node's own voter, if it has one. The other nodes are spread evenly. */
     private final int home;
 
+    /** Replaces {@link #STEP} once every voter has been tried. */
+    private final Duration slowStep;
+
     private final Set<Session> unclosed = new HashSet<>();
     private final Map<Integer, Session> openingByVoter = new HashMap<>();
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private @Nullable Session current;
     private int nextVoter;
+    private int tries;
     private boolean searching;
 
     Sessions(NodeConfig config) {
         this.voters = config.voters();
         this.home = config.id() % voters.size();
         this.nextVoter = home;
+        Duration share = Duration.ofSeconds(config.nodes().size()).dividedBy(CLUSTER_TRIES_PER_SECOND);
+        this.slowStep = config.isVoter() || share.compareTo(STEP) < 0 ? STEP : share;
     }
 
     /** Gives {@code action} a session, unless {@code request} is over before there is one. */
@@ -81,7 +90,7 @@ final class Sessions implements AutoCloseable {
         } else if (!waiters.isEmpty() && !searching) {
             searching = true;
             tryNextVoter();
-            after(STEP, () -> {
+            after(++tries < voters.size() ? STEP : slowStep, () -> {
                 searching = false;
                 serveWaiters();
             });
@@ -123,6 +132,7 @@ final class Sessions implements AutoCloseable {
             return;
         }
         current = session;
+        tries = 0;
         nextVoter = home;
         session.retired().thenRun(() -> after(LINGER, () -> discard(session)));
         serveWaiters();
