@@ -14,6 +14,16 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-examples</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-clients</artifactId>
       <version>1.20.5</version>

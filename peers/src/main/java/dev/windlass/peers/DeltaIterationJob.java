@@ -18,13 +18,7 @@ import org.apache.flink.api.java.ExecutionEnvironment;
 import org.apache.flink.api.java.functions.FunctionAnnotation;
 import org.apache.flink.api.java.operators.DeltaIteration;
 import org.apache.flink.api.java.tuple.Tuple2;
-import org.apache.flink.client.FlinkPipelineTranslationUtil;
 import org.apache.flink.configuration.Configuration;
-import org.apache.flink.configuration.MemorySize;
-import org.apache.flink.configuration.RestOptions;
-import org.apache.flink.configuration.TaskManagerOptions;
-import org.apache.flink.runtime.minicluster.MiniCluster;
-import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.util.Collector;
 
 /**
@@ -38,22 +32,10 @@ final class DeltaIterationJob implements AutoCloseable {
     private static final List<LongArrayList> INPUT = new ArrayList<>();
     private static final Queue<LongArrayList> OUTPUT = new ConcurrentLinkedQueue<>();
 
-    private final Configuration configuration = new Configuration();
-    private final MiniCluster cluster;
-    private final int parallelism;
+    private final FlinkCluster cluster;
 
     DeltaIterationJob(int parallelism) throws Exception {
-        this.parallelism = parallelism;
-        configuration.set(RestOptions.BIND_PORT, "0");
-        configuration.set(TaskManagerOptions.MANAGED_MEMORY_SIZE, MemorySize.parse("2g"));
-        configuration.set(TaskManagerOptions.NETWORK_MEMORY_MIN, MemorySize.parse("512m"));
-        configuration.set(TaskManagerOptions.NETWORK_MEMORY_MAX, MemorySize.parse("512m"));
-        cluster = new MiniCluster(new MiniClusterConfiguration.Builder()
-                .setConfiguration(configuration)
-                .setCommonBindAddress("127.0.0.1")
-                .setNumSlotsPerTaskManager(parallelism)
-                .build());
-        cluster.start();
+        cluster = new FlinkCluster(parallelism, "2g");
     }
 
     /** Takes lists of edges, and returns lists of pairs: each vertex and the smallest that it is connected to. */
@@ -62,8 +44,7 @@ final class DeltaIterationJob implements AutoCloseable {
         INPUT.addAll(List.of(edgeSlices));
         OUTPUT.clear();
 
-        ExecutionEnvironment flink = ExecutionEnvironment.createLocalEnvironment(parallelism);
-        flink.getConfig().enableObjectReuse();
+        ExecutionEnvironment flink = cluster.newEnvironment();
         DataSet<Tuple2<Long, Long>> edges = flink.generateSequence(0, edgeSlices.length - 1)
                 .flatMap(new BothDirections())
                 .distinct();
@@ -81,14 +62,13 @@ final class DeltaIterationJob implements AutoCloseable {
                 .with(new KeepIfSmaller());
         loop.closeWith(changes, changes).output(new ToMemory());
 
-        cluster.executeJobBlocking(FlinkPipelineTranslationUtil.getJobGraph(
-                getClass().getClassLoader(), flink.createProgramPlan(), configuration, parallelism));
+        cluster.execute(flink);
         return List.copyOf(OUTPUT);
     }
 
     @Override
     public void close() {
-        cluster.closeAsync().join();
+        cluster.close();
     }
 
     private static DataSet<Tuple2<Long, Long>> smallestOfEach(DataSet<Tuple2<Long, Long>> pairs) {
