@@ -123,6 +123,10 @@
           <version>3.4.2</version>
         </plugin>
         <plugin>
+          <artifactId>maven-install-plugin</artifactId>
+          <version>3.1.4</version>
+        </plugin>
+        <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.8.1</version>
         </plugin>
@@ -146,6 +150,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <windlass.root>${maven.multiModuleProjectDirectory}</windlass.root>
+            <windlass.repository>${settings.localRepository}</windlass.repository>
           </systemPropertyVariables>
         </configuration>
         <executions>

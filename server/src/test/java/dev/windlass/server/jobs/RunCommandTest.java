@@ -1,0 +1,83 @@
+package dev.windlass.server.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.server.CommandRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
+
+class RunCommandTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @FieldSource("dev.windlass.server.jobs.Validation#ALL")
+    void theExamplesGiveGraphalyticsOutputs(Validation validation) throws IOException {
+        Validation.assumeData();
+        List<String> arguments =
+                new ArrayList<>(List.of("run", validation.job(), file(String.join("\n", validation.edges()))));
+        validation.parameters().forEach((name, value) -> arguments.add("--param=" + name + "=" + value));
+
+        CommandRun run = CommandRun.of(arguments.toArray(String[]::new));
+
+        assertThat(run.out()).as(run.err()).startsWith("vertex,value\n");
+        validation.check(run.out().lines().skip(1).toList());
+    }
+
+    @Test
+    void anyRecordIsReadByItsHeaderAndWindowsRunInOrder() throws IOException {
+        String points =
+                file("y,x,at\n4,4,2026-01-02\n4,6,2026-01-02\n0,0,2026-01-01\n2,100,2026-01-01\n0,2,2026-01-01\n");
+
+        CommandRun run = CommandRun.of("run", "kmeans", points, "--param", "k=2", "--time", "at");
+
+        assertThat(run.out()).as(run.err()).startsWith("key,value.x,value.y\n").contains(",5.0,4.0\n", ",100.0,2.0\n");
+    }
+
+    @Test
+    void rowsThatTheRecordRefusesAreNamedAndLeftOut() throws IOException {
+        CommandRun run =
+                CommandRun.of("run", "sssp", file("src,dst,weight\n1,2,0.5\n2,3,-1\n2,x,1\n"), "--param", "source=1");
+
+        assertThat(run.out().lines()).containsExactlyInAnyOrder("vertex,value", "1,0.0", "2,0.5");
+        assertThat(run.err())
+                .contains("line 3: invalid: the weight must be", "line 4: invalid: dst is not a value of type long");
+        assertThat(run.exitCode()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bfs                                       | needs the parameter 'source'
+            bfs --param source=one                    | parameter 'source' is not valid
+            pagerank --param round=3                  | no parameter 'round'. It has [rounds]
+            dfs                                       | Choose an example from [bfs,
+            a.B --jar absent.jar                      | absent.jar: no such jar
+            java.lang.String                          | does not implement
+            kmeans --param k=2                        | needs a header with the columns [x, y]
+            wcc --store hops                          | It has [labels]
+            wcc --nodes 0                             | A cluster has 1 to
+            bfs --param source=1 --max-supersteps 4   | key '2' is still active
+            """)
+    void aMistakeIsExplainedAndPrintsNoResult(String arguments, String cause) throws IOException {
+        List<String> all = new ArrayList<>(List.of(("run " + arguments).split(" ", -1)));
+        all.add(2, file("1,2\n2,3\n3,4\n"));
+
+        CommandRun run = CommandRun.of(all.toArray(String[]::new));
+
+        assertThat(run.err()).contains(cause).doesNotContain("\tat ");
+        assertThat(run.out()).isEmpty();
+        assertThat(run.exitCode()).isEqualTo(1);
+    }
+
+    private String file(String text) throws IOException {
+        return Files.writeString(directory.resolve("input.csv"), text).toString();
+    }
+}
