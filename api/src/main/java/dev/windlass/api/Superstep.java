@@ -10,7 +10,7 @@ public interface Superstep extends LoopPhase {
 
     /**
      * Returns the messages that the previous superstep sent to this partition, in batches that must not be changed. They
-     * can be read more than once. Any that this call does not keep are gone.
+     * can be read more than once, in the same order. Any that this call does not keep are gone.
      */
     Iterable<Rows> inbox(Channel channel);
 

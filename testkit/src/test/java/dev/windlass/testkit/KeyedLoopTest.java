@@ -103,6 +103,24 @@ class KeyedLoopTest {
     }
 
     @Test
+    void manyMessagesForBusyAndQuietKeysAreEachCombinedOnce() {
+        Job sum = flow -> {
+            KeyedLoop<Long, Long> loop = byValue(flow);
+            Messages<Long, Long> ones = loop.messages(Long.class, Long::sum);
+            State<Long> result = loop.state(NUMBERS);
+            loop.entry(key -> LongStream.range(0, 100_000).forEach(n -> key.send(ones, n % 2 == 0 ? 0 : n, 1L)))
+                    .step(key -> key.set(result, key.received(ones).getFirst()));
+        };
+        try (TestRun run = start(sum)) {
+            run.publish(List.of(1L, 2L, 3L));
+
+            Map<Long, Long> sums = run.read(NUMBERS);
+            assertThat(sums.remove(0L)).isEqualTo(150_000);
+            assertThat(sums.values()).hasSize(50_000).containsOnly(3L);
+        }
+    }
+
+    @Test
     void messagesWithoutACombinerAllArrive() {
         Job collect = flow -> {
             KeyedLoop<Long, Long> loop = byValue(flow);

@@ -1,25 +1,47 @@
 package dev.windlass.api.keyed;
 
+import dev.windlass.api.Combiner;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Rows;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One round's messages of one kind, grouped by the slot of their key. It is a counting sort whose cost follows the
- * messages and not the keys, so a round with few messages is cheap however large the partition is.
+ * One round's messages of one kind, by the slot of their key: folded as they are read if there is a combiner, and
+ * otherwise grouped by a counting sort. The cost follows the messages and not the keys, so a round with few messages is
+ * cheap however large the partition is.
  */
 final class Deliveries<M> {
     private final Pairs<?, M> pairs;
+    private final @Nullable Combiner combiner;
+
+    /** Whole messages if they are folded, and otherwise only their values. */
+    private final Rows rows;
+
     private int[] counts = {};
     private int[] starts = {};
     private int[] receivers = {};
-    private Rows values;
 
-    Deliveries(Pairs<?, M> pairs) {
+    Deliveries(Messages<?, M> messages) {
+        this(
+                messages.pairs,
+                messages.inPlace,
+                new Rows(messages.inPlace == null ? messages.pairs.values().width() : messages.pairs.width()));
+    }
+
+    /** Groups values into {@code rows}, in the order of their receivers' slots. */
+    Deliveries(Pairs<?, M> pairs, Rows rows) {
+        this(pairs, null, rows);
+    }
+
+    private Deliveries(Pairs<?, M> pairs, @Nullable Combiner combiner, Rows rows) {
         this.pairs = pairs;
-        this.values = new Rows(pairs.values().width());
+        this.combiner = combiner;
+        this.rows = rows;
     }
 
     /** Replaces the last round's messages, and adds the keys that are new. */
@@ -27,19 +49,21 @@ final class Deliveries<M> {
         for (int slot : receivers) {
             counts[slot] = 0;
         }
-        Ints slots = new Ints();
+        rows.truncate(0);
+        Slots distinct = new Slots();
+        List<int[]> slotsOfBatches = new ArrayList<>();
         for (Rows batch : inbox) {
-            for (int row = 0; row < batch.size(); row++) {
-                slots.add(keys.insert(
-                        batch.get(row, 0), batch.bytes(), batch.bytesOffset(row), pairs.keyLength(batch, row)));
+            int[] slots = slotsOf(batch, keys);
+            if (combiner != null) {
+                fold(combiner, batch, slots, distinct);
+            } else {
+                count(slots, distinct);
+                slotsOfBatches.add(slots);
             }
         }
-        count(slots, keys.size());
-        values = new Rows(values.width(), slots.size());
-        if (pairs.values().hasText()) {
-            placeWithText(inbox, slots);
-        } else {
-            placeFields(inbox, slots);
+        receivers = distinct.sortedDistinct(keys.size());
+        if (combiner == null) {
+            place(inbox, slotsOfBatches.iterator());
         }
     }
 
@@ -48,67 +72,90 @@ final class Deliveries<M> {
     }
 
     List<M> of(int slot) {
-        return slot < counts.length && counts[slot] > 0
-                ? new RowList<>(pairs.values(), values, starts[slot], counts[slot])
-                : List.of();
-    }
-
-    /** Returns the values in the order of their receivers' slots. */
-    Rows values() {
-        return values;
+        return countOf(slot) == 0
+                ? List.of()
+                : new RowList<>(pairs.values(), rows, combiner == null ? 0 : Pairs.VALUE, starts[slot], counts[slot]);
     }
 
     int countOf(int slot) {
         return slot < counts.length ? counts[slot] : 0;
     }
 
-    /** Leaves each receiver's start at the end of its range, from where placing counts down. */
-    private void count(Ints slots, int keyCount) {
-        if (keyCount > counts.length) {
-            counts = new int[keyCount + keyCount / 4];
-            starts = new int[counts.length];
+    private int[] slotsOf(Rows batch, KeyedRows keys) {
+        int[] slots;
+        if (pairs.values().hasText()) {
+            slots = new int[batch.size()];
+            Arrays.setAll(
+                    slots,
+                    row -> keys.insert(
+                            batch.get(row, 0), batch.bytes(), batch.bytesOffset(row), pairs.keyLength(batch, row)));
+        } else {
+            slots = keys.insertKeysOf(batch);
         }
-        Ints distinct = new Ints();
-        for (int index = 0; index < slots.size(); index++) {
-            if (counts[slots.get(index)]++ == 0) {
-                distinct.add(slots.get(index));
+        if (keys.size() > counts.length) {
+            counts = Arrays.copyOf(counts, keys.size() + keys.size() / 2);
+            starts = Arrays.copyOf(starts, counts.length);
+        }
+        return slots;
+    }
+
+    private void fold(Combiner fold, Rows batch, int[] slots, Slots distinct) {
+        for (int row = 0; row < slots.length; row++) {
+            int slot = slots[row];
+            if (counts[slot] == 0) {
+                counts[slot] = 1;
+                starts[slot] = rows.addCopy(batch, row);
+                distinct.add(slot);
+            } else {
+                fold.combine(rows, starts[slot], batch, row);
             }
-        }
-        receivers = distinct.sortedDistinct(keyCount);
-        int end = 0;
-        for (int slot : receivers) {
-            end += counts[slot];
-            starts[slot] = end;
         }
     }
 
-    private void placeFields(Iterable<Rows> inbox, Ints slots) {
-        for (int index = 0; index < slots.size(); index++) {
-            values.add();
+    private void count(int[] slots, Slots distinct) {
+        for (int slot : slots) {
+            if (counts[slot]++ == 0) {
+                distinct.add(slot);
+            }
         }
-        int index = 0;
+    }
+
+    /** Each receiver's start begins at the end of its range, and counts down as its values are placed. */
+    private void place(Iterable<Rows> inbox, Iterator<int[]> slotsOfBatches) {
+        int total = 0;
+        for (int slot : receivers) {
+            total = Math.addExact(total, counts[slot]);
+            starts[slot] = total;
+        }
+        if (pairs.values().hasText()) {
+            placeWithText(inbox, slotsOfBatches, total);
+            return;
+        }
+        Slots.addRows(rows, total);
         for (Rows batch : inbox) {
-            for (int row = 0; row < batch.size(); row++) {
-                int place = --starts[slots.get(index++)];
-                for (int field = 0; field < values.width(); field++) {
-                    values.set(place, field, batch.get(row, Pairs.VALUE + field));
+            int[] slots = slotsOfBatches.next();
+            for (int row = 0; row < slots.length; row++) {
+                int place = --starts[slots[row]];
+                for (int field = 0; field < rows.width(); field++) {
+                    rows.set(place, field, batch.get(row, Pairs.VALUE + field));
                 }
             }
         }
     }
 
     /** Bytes can only be appended, so these are copied in their final order. */
-    private void placeWithText(Iterable<Rows> inbox, Ints slots) {
-        Rows unsorted = new Rows(values.width(), slots.size());
-        int[] order = new int[slots.size()];
+    private void placeWithText(Iterable<Rows> inbox, Iterator<int[]> slotsOfBatches, int total) {
+        Rows unsorted = new Rows(rows.width(), total);
+        int[] order = new int[total];
         for (Rows batch : inbox) {
-            for (int row = 0; row < batch.size(); row++) {
-                order[--starts[slots.get(unsorted.size())]] = unsorted.size();
+            int[] slots = slotsOfBatches.next();
+            for (int row = 0; row < slots.length; row++) {
+                order[--starts[slots[row]]] = unsorted.size();
                 pairs.values().write(pairs.value(batch, row), unsorted);
             }
         }
         for (int row : order) {
-            values.addCopy(unsorted, row);
+            rows.addCopy(unsorted, row);
         }
     }
 }

@@ -28,6 +28,10 @@ final class KeyCodec<K> {
         return schema;
     }
 
+    boolean hasBytes() {
+        return !isOneWord;
+    }
+
     /** Adds a row that has the key. */
     int add(K key, Rows out) {
         int row = out.add();

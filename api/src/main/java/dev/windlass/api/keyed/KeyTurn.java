@@ -63,7 +63,13 @@ final class KeyTurn<K, V> implements Key<K, V> {
         return hasSent || !active.isEmpty();
     }
 
-    void contributeTotals() {
+    /** Hands the round's last messages and its totals to the engine. */
+    void end() {
+        for (Sender<?, ?> sender : senders) {
+            if (sender != null) {
+                sender.flush();
+            }
+        }
         for (int number = 0; number < contributed.length; number++) {
             stepping().contribute(blueprint.totals.get(number).aggregate, contributed[number]);
         }
@@ -103,7 +109,7 @@ final class KeyTurn<K, V> implements Key<K, V> {
         int number = messages.numberIn(blueprint);
         Sender<K, M> sender = (Sender<K, M>) senders[number];
         if (sender == null) {
-            sender = new Sender<>(messages.pairs, stepping().outbox(messages.channel));
+            sender = new Sender<>(messages.pairs, stepping().outbox(messages.channel), messages.inPlace);
             senders[number] = sender;
         }
         if (round < blueprint.rounds) {

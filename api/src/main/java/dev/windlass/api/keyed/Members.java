@@ -27,7 +27,7 @@ final class Members<K, V> {
 
     /** Takes in the keys that have input or are included. */
     void enter(Iterable<Rows> inbox) {
-        Deliveries<V> grouped = new Deliveries<>(blueprint.input);
+        Deliveries<V> grouped = new Deliveries<>(blueprint.input, input);
         grouped.load(inbox, keys);
         Rows included = new Rows(1);
         for (K key : blueprint.included) {
@@ -36,7 +36,6 @@ final class Members<K, V> {
                 keys.insertKeyOf(included, row);
             }
         }
-        input.addRange(grouped.values(), 0, grouped.values().size());
         for (int slot = 0, end = 0; slot < keys.size(); slot++) {
             end += grouped.countOf(slot);
             inputEnds.add(end);
@@ -50,7 +49,7 @@ final class Members<K, V> {
     List<V> input(int slot) {
         int last = inputEnds.size() - 1;
         int start = endOf(Math.min(slot - 1, last));
-        return new RowList<>(blueprint.input.values(), input, start, endOf(Math.min(slot, last)) - start);
+        return new RowList<>(blueprint.input.values(), input, 0, start, endOf(Math.min(slot, last)) - start);
     }
 
     private int endOf(int slot) {

@@ -1,6 +1,8 @@
 package dev.windlass.api.keyed;
 
 import dev.windlass.api.Channel;
+import dev.windlass.api.Combiner;
+import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +19,19 @@ public final class Messages<K, M> extends Part {
     final @Nullable BinaryOperator<M> combiner;
     final Channel channel;
 
+    /** The combiner on rows. Text cannot be rewritten in place, so messages with text are combined when they are read. */
+    final @Nullable Combiner inPlace;
+
     Messages(Blueprint<K, ?> loop, String name, Pairs<K, M> pairs, @Nullable BinaryOperator<M> combiner) {
         super(loop, loop.messages.size());
         this.pairs = pairs;
         this.combiner = combiner;
-        Channel plain = Channel.byKey(name, pairs.width());
-        // The engine combines fields in place. Messages with text are combined only where they arrive.
-        this.channel = combiner == null || pairs.values().hasText()
-                ? plain
-                : plain.combinedBy((into, intoRow, from, fromRow) -> combine(combiner, into, intoRow, from, fromRow));
+        Combiner onRows = combiner == null || pairs.values().hasText()
+                ? null
+                : (into, intoRow, from, fromRow) -> combine(combiner, into, intoRow, from, fromRow);
+        this.inPlace = onRows;
+        // A sender combines by itself, unless keys have bytes.
+        this.channel = new Channel(name, pairs.width(), Routing.BY_KEY, pairs.hasBytes() ? onRows : null);
     }
 
     private void combine(BinaryOperator<M> operator, Rows into, int intoRow, Rows from, int fromRow) {

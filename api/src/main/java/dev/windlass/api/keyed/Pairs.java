@@ -15,6 +15,10 @@ record Pairs<K, V>(KeyCodec<K> keys, Schema<V> values) {
         return VALUE + values.width() + (values.hasText() ? 1 : 0);
     }
 
+    boolean hasBytes() {
+        return keys.hasBytes() || values.hasText();
+    }
+
     void add(K key, V value, Rows out) {
         addValue(value, out, keys.add(key, out));
     }

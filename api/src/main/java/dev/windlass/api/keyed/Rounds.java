@@ -30,7 +30,7 @@ final class Rounds<K, V> implements Loop {
         this.context = context;
         this.members = new Members<>(blueprint, context);
         this.deliveries = blueprint.messages.stream()
-                .<Deliveries<?>>map(messages -> new Deliveries<>(messages.pairs))
+                .<Deliveries<?>>map(messages -> new Deliveries<>(messages))
                 .toList();
         this.active = context.rows("active", 1);
         this.progress = context.rows("progress", 1);
@@ -38,7 +38,7 @@ final class Rounds<K, V> implements Loop {
 
     @Override
     public void entry(Superstep step) {
-        Sender<K, V> sender = new Sender<>(blueprint.input, step.outbox(blueprint.inputChannel));
+        Sender<K, V> sender = new Sender<>(blueprint.input, step.outbox(blueprint.inputChannel), null);
         step.input().forEach(batch -> blueprint.grouping.accept(batch, sender::send));
         progress.add(0);
         step.voteToContinue();
@@ -68,7 +68,7 @@ final class Rounds<K, V> implements Loop {
                 throw KeyFailure.notConverged(round, turn.id());
             }
         }
-        turn.contributeTotals();
+        turn.end();
         if (goesOn || !active.isEmpty()) {
             step.voteToContinue();
         }
@@ -114,7 +114,7 @@ final class Rounds<K, V> implements Loop {
     }
 
     private int[] takeActiveSlots() {
-        Ints slots = new Ints();
+        Slots slots = new Slots();
         deliveries.forEach(kind -> kind.forEachReceiver(slots::add));
         for (int row = 0; row < active.size(); row++) {
             slots.add((int) active.get(row, 0));

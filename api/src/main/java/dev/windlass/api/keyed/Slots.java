@@ -1,26 +1,27 @@
 package dev.windlass.api.keyed;
 
+import dev.windlass.api.Rows;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /** A growable list of slots. */
-final class Ints {
+final class Slots {
     private int[] values = new int[16];
     private int size;
+
+    /** Adds rows of zeros, to be filled in by slot. */
+    static void addRows(Rows rows, int count) {
+        rows.reserve(count);
+        for (int added = 0; added < count; added++) {
+            rows.add();
+        }
+    }
 
     void add(int value) {
         if (size == values.length) {
             values = Arrays.copyOf(values, size + size / 2);
         }
         values[size++] = value;
-    }
-
-    int get(int index) {
-        return values[index];
-    }
-
-    int size() {
-        return size;
     }
 
     /** Returns each value once, in ascending order. All are below {@code limit}. */
