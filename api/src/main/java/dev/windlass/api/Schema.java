@@ -94,9 +94,9 @@ public final class Schema<T> implements Format<T> {
 
     /** Writes a value into part of a row, which must be the last row if the schema {@linkplain #hasText has text}. */
     public void write(T value, Rows out, int row, int firstField) {
-        if (value instanceof Long number) {
+        if (type == Long.class && value instanceof Long number) {
             out.set(row, firstField, number);
-        } else if (value instanceof Double number) {
+        } else if (type == Double.class && value instanceof Double number) {
             out.set(row, firstField, Double.doubleToLongBits(number));
         } else {
             writeByHandle(value, out, row, firstField);

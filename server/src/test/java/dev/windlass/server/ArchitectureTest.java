@@ -59,6 +59,18 @@ class ArchitectureTest {
     }
 
     @Test
+    void theExamplesUseOnlyTheApi() {
+        String examples = "dev.windlass.examples..";
+        classes()
+                .that()
+                .resideInAPackage(examples)
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage(examples, API, "java..")
+                .check(PRODUCT);
+    }
+
+    @Test
     void theEngineAndTheClusterKnowNothingOfGraphs() {
         noClasses()
                 .that()
