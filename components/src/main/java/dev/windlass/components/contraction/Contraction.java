@@ -18,14 +18,28 @@ public final class Contraction implements Job {
     /** About one partition's share of a full-size window, so the solver is never much busier than the others. */
     private static final int REMAINDER_EDGES = 16_384;
 
+    /** A root with more edges than this in one partition gets only the best. The rest wait to hear where it was hooked. */
+    private static final int MAX_PROPOSALS_FOR_A_ROOT = 3;
+
     private final int remainderEdges;
+    private final int maxProposals;
 
     public Contraction() {
         this(REMAINDER_EDGES);
     }
 
     Contraction(int remainderEdges) {
+        this(remainderEdges, MAX_PROPOSALS_FOR_A_ROOT);
+    }
+
+    private Contraction(int remainderEdges, int maxProposals) {
         this.remainderEdges = remainderEdges;
+        this.maxProposals = maxProposals;
+    }
+
+    /** Returns the job without its remedy for hubs, to show what that is worth. */
+    public static Contraction withoutHubRemedy() {
+        return new Contraction(REMAINDER_EDGES, Integer.MAX_VALUE);
     }
 
     public static RingReader reader(PublishedWindow window) {
@@ -41,6 +55,8 @@ public final class Contraction implements Job {
         flow.declare(Remainder.EDGES, Remainder.TRACES, Remainder.TRACED_HOOKS, Remainder.SOLUTIONS);
         flow.declare(Remainder.TRACES_SENT);
         ForestReader.declareQueries(flow);
-        flow.source(Link.FORMAT).window().iterateIncrementally(context -> new ContractionLoop(context, remainderEdges));
+        flow.source(Link.FORMAT)
+                .window()
+                .iterateIncrementally(context -> new ContractionLoop(context, remainderEdges, maxProposals));
     }
 }

@@ -37,14 +37,14 @@ final class ContractionLoop implements Loop {
     private final PointerJumping jumping;
     private final Attachment attachment;
 
-    ContractionLoop(LoopContext context, int remainderEdges) {
+    ContractionLoop(LoopContext context, int remainderEdges, int maxProposals) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
         this.remainderEdges = remainderEdges;
         intake = new Intake(context);
-        evenRouter = new EdgeRouter(context, "even");
-        oddRouter = new EdgeRouter(context, "odd");
+        evenRouter = new EdgeRouter(context, "even", maxProposals);
+        oddRouter = new EdgeRouter(context, "odd", maxProposals);
         hooks = new Hooks(context);
         remainder = new Remainder(context);
         jumping = new PointerJumping(context, hooks);

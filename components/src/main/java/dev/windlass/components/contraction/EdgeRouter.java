@@ -13,11 +13,9 @@ import dev.windlass.components.contraction.store.Edge;
  * supersteps each have their own router. Any other is proposed to its lower root, or handed to the {@link Remainder}.
  */
 final class EdgeRouter {
-    /** A root with more edges than this here gets only the best. The rest wait to hear where it was hooked. */
-    private static final int MAX_PROPOSALS_FOR_A_ROOT = 3;
-
     private static final long DROPPED = -1;
 
+    private final int maxProposals;
     private final Climb nodes;
 
     /** Edges whose ends are numbers in {@link #nodes}. */
@@ -25,7 +23,8 @@ final class EdgeRouter {
 
     private final Rows message = new Rows(Edge.WIDTH);
 
-    EdgeRouter(LoopContext context, String name) {
+    EdgeRouter(LoopContext context, String name, int maxProposals) {
+        this.maxProposals = maxProposals;
         nodes = new Climb(context, name + "-nodes");
         held = context.rows(name + "-held", Edge.WIDTH);
     }
@@ -71,7 +70,7 @@ final class EdgeRouter {
             }
             int lower = lower(ends[row]);
             long higher = nodes.handle(other(ends[row], lower));
-            if (counts[lower] > MAX_PROPOSALS_FOR_A_ROOT && higher != best[lower]) {
+            if (counts[lower] > maxProposals && higher != best[lower]) {
                 hold(edges, row, ends[row]);
                 continue;
             }
@@ -124,7 +123,7 @@ final class EdgeRouter {
         }
         Outbox questions = step.outbox(Climb.QUESTIONS);
         for (int node = 0; node < nodes.size(); node++) {
-            if (counts[node] > MAX_PROPOSALS_FOR_A_ROOT || !Handle.isRanked(nodes.handle(node))) {
+            if (counts[node] > maxProposals || !Handle.isRanked(nodes.handle(node))) {
                 nodes.ask(node, questions);
             }
         }

@@ -32,7 +32,6 @@ final class LinkPlacement {
     private static final int MENTIONS = 2;
     private static final int ACCOUNT = Offers.WIDTH;
     private static final long HUB_BIT = Long.MIN_VALUE;
-    private static final int MIN_HUB_DEGREE = 256;
 
     private final Endpoints endpoints;
     private final KeyedRows links;
@@ -40,10 +39,10 @@ final class LinkPlacement {
     /** Mirroring costs a message to every partition, so it pays only above about that many neighbours. */
     private final int hubDegree;
 
-    LinkPlacement(LoopContext context) {
+    LinkPlacement(LoopContext context, int minHubDegree) {
         endpoints = new Endpoints(context.partition(), QUESTIONS.width());
         links = context.keyedRows("links", 1);
-        hubDegree = Math.max(MIN_HUB_DEGREE, context.partitions());
+        hubDegree = Math.max(minHubDegree, context.partitions());
     }
 
     void prepare(Rows batch) {

@@ -15,6 +15,23 @@ import dev.windlass.components.read.ComponentsReader;
 public final class Propagation implements Job {
     private static final LabelQueries QUERIES = new LabelQueries(LabelledAccounts.LAYOUT);
 
+    private static final int MIN_HUB_DEGREE = 256;
+
+    private final int minHubDegree;
+
+    public Propagation() {
+        this(MIN_HUB_DEGREE);
+    }
+
+    private Propagation(int minHubDegree) {
+        this.minHubDegree = minHubDegree;
+    }
+
+    /** Returns the job without its remedy for hubs, to show what that is worth. */
+    public static Propagation withoutHubRemedy() {
+        return new Propagation(Integer.MAX_VALUE);
+    }
+
     public static ComponentsReader reader(PublishedWindow window) {
         return new LabelReader(window, QUERIES);
     }
@@ -25,6 +42,6 @@ public final class Propagation implements Job {
         flow.declare(Neighbours.LISTS, Neighbours.ENTRIES, Offers.TO_ACCOUNTS, Offers.TO_MIRRORS, Offers.SENT);
         flow.declare(LinkPlacement.QUESTIONS, LinkPlacement.ANSWERS, LinkPlacement.NEIGHBOURS);
         flow.declare(PropagationLoop.SIZE_CHANGES, PropagationLoop.COMPONENT_COUNT);
-        flow.source(Link.FORMAT).window().iterate(PropagationLoop::new);
+        flow.source(Link.FORMAT).window().iterate(context -> new PropagationLoop(context, minHubDegree));
     }
 }

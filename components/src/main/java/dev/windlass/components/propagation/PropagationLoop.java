@@ -31,9 +31,9 @@ final class PropagationLoop implements Loop {
     /** The slot of each account whose label has changed, with the label that it had before. */
     private final KeyedRows relabelled;
 
-    PropagationLoop(LoopContext context) {
+    PropagationLoop(LoopContext context, int minHubDegree) {
         this.context = context;
-        this.placement = new LinkPlacement(context);
+        this.placement = new LinkPlacement(context, minHubDegree);
         this.relabelled = context.keyedRows("relabelled", 2);
     }
 

@@ -23,7 +23,7 @@ final class Assignment {
     private Assignment() {}
 
     /** Returns the plan that follows {@code old}. The members are in the order of their nodes. */
-    static Plan next(Plan old, List<Plan.Member> members, long base, Attachment.@Nullable Cut resume) {
+    static Plan next(Plan old, List<Plan.Member> members, boolean grid, long base, Attachment.@Nullable Cut resume) {
         int partitions = old.shape().partitions();
         Map<Integer, Deque<Integer>> held = new TreeMap<>();
         members.forEach(member -> held.put(member.node(), new ArrayDeque<>()));
@@ -54,6 +54,6 @@ final class Assignment {
                 .mapToLong(partition ->
                         keeper.applyAsInt(partition) == owners[partition] ? old.ownedSince()[partition] : epoch)
                 .toArray();
-        return new Plan(epoch, old.shape(), members, owners, ownedSince, base, resume);
+        return new Plan(epoch, old.shape(), members, owners, ownedSince, grid, base, resume);
     }
 }

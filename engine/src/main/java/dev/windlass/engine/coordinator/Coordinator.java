@@ -257,7 +257,11 @@ final class Coordinator {
                 .filter(members -> retry || !hasPlanned || !members.equals(plan.members()))
                 // A job that failed may have been mended since, and must not resume from the old code's cut.
                 .map(members -> Assignment.next(
-                        plan, members, control.published(), retryAt == Long.MAX_VALUE ? control.cut() : null));
+                        plan,
+                        members,
+                        members.size() >= node.tuning().gridFromNodes(),
+                        control.published(),
+                        retryAt == Long.MAX_VALUE ? control.cut() : null));
     }
 
     private boolean isLull(Control control) {

@@ -61,7 +61,7 @@ public final class Exchange implements AutoCloseable {
                 .map(owner -> Arrays.binarySearch(memberNodes, owner))
                 .toArray();
         this.self = Arrays.binarySearch(memberNodes, node.id());
-        this.grid = Grid.of(memberNodes.length, node.tuning().gridFromNodes());
+        this.grid = Grid.of(memberNodes.length, plan.grid());
         this.rowPeers = peers(Grid.Hop.ALONG_ROW);
         this.columnPeers = peers(Grid.Hop.ALONG_COLUMN);
         this.bufferBytes = Math.min(node.tuning().bufferBytes(), node.settings().memoryBytes() / HEAP_PER_MAIL_BYTE);

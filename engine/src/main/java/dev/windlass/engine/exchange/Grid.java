@@ -15,8 +15,8 @@ record Grid(int members, int columns) {
         ALONG_COLUMN
     }
 
-    static Grid of(int members, int gridFromMembers) {
-        return new Grid(members, members < gridFromMembers ? members : (int) Math.ceil(Math.sqrt(members)));
+    static Grid of(int members, boolean square) {
+        return new Grid(members, square ? (int) Math.ceil(Math.sqrt(members)) : members);
     }
 
     /** Returns the member that holds a message for {@code receiver} after {@code holder} has made the hop. */

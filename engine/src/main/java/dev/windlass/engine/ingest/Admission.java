@@ -50,7 +50,7 @@ public final class Admission {
             }
             throw e;
         } finally {
-            if (isPast(callsByAge.remove(token))) {
+            if (isHeldUp(callsByAge.remove(token))) {
                 notePushBack();
             }
         }
@@ -62,7 +62,7 @@ public final class Admission {
     }
 
     public boolean isPushingBack() {
-        return !isPast(pushedBackAt) || callsByAge.values().stream().limit(1).anyMatch(this::isPast);
+        return !isPast(pushedBackAt) || callsByAge.values().stream().limit(1).anyMatch(this::isHeldUp);
     }
 
     /** Returns the input that has just been admitted. */
@@ -102,7 +102,10 @@ public final class Admission {
         recentArrivals.add(new Arrival(node.fibers().now(), input));
     }
 
-    private boolean isPast(long time) {
+    /** A call that takes less than half the grace has left its client time enough. */
+private boolean isHeldUp(long startedAt) { return node.fibers().now() - startedAt >= Math.max(RECENT_MILLIS, node.settings().grace().toMillis() / 2); }
+
+private boolean isPast(long time) {
         return node.fibers().now() - time >= RECENT_MILLIS;
     }
 

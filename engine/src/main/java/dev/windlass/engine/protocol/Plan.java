@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param members the processes that work, in the order of their nodes
  * @param owners each partition's node
  * @param ownedSince for each partition, the epoch since which its process has owned it without a break
+ * @param grid whether messages travel by row and column, and not directly
  * @param base the last window published before this plan; changes of later ones are dropped
  * @param resume the cut from which a window that was under way goes on, if any
  */
@@ -22,6 +23,7 @@ public record Plan(
         List<Member> members,
         int[] owners,
         long[] ownedSince,
+        boolean grid,
         long base,
         Attachment.@Nullable Cut resume) {
     /** One process. A node that restarts has a new incarnation, and remembers nothing of the old one's work. */
@@ -29,7 +31,7 @@ public record Plan(
 
     /** Returns the plan of a cluster that has not started. */
     public static Plan none(Shape shape) {
-        return new Plan(0, shape, List.of(), new int[0], new long[0], CarriedState.NO_WINDOW, null);
+        return new Plan(0, shape, List.of(), new int[0], new long[0], false, CarriedState.NO_WINDOW, null);
     }
 
     /** Returns the members that run loops, in order. With fewer partitions than members, some have none to run. */

@@ -16,8 +16,8 @@ class AssignmentTest {
 
     @Test
     void aDeadNodesPartitionsGoToAllSurvivorsAndNoOthersMove() {
-        Plan five = Assignment.next(NONE, members(0, 1, 2, 3, 4), -1, null);
-        Plan four = Assignment.next(five, members(0, 1, 3, 4), 7, null);
+        Plan five = Assignment.next(NONE, members(0, 1, 2, 3, 4), false, -1, null);
+        Plan four = Assignment.next(five, members(0, 1, 3, 4), false, 7, null);
 
         assertThat(IntStream.range(0, 40)
                         .filter(partition -> four.ownedSince()[partition] == 2)
@@ -30,8 +30,8 @@ class AssignmentTest {
 
     @Test
     void aReturningNodeTakesOnlyItsShare() {
-        Plan four = Assignment.next(NONE, members(0, 1, 3, 4), -1, null);
-        Plan five = Assignment.next(four, members(0, 1, 2, 3, 4), 7, null);
+        Plan four = Assignment.next(NONE, members(0, 1, 3, 4), false, -1, null);
+        Plan five = Assignment.next(four, members(0, 1, 2, 3, 4), false, 7, null);
 
         assertThat(loads(five).values()).containsOnly(8L);
         assertThat(Arrays.stream(five.ownedSince()).filter(epoch -> epoch == 2).count())
@@ -40,8 +40,8 @@ class AssignmentTest {
 
     @Test
     void aRestartedNodeOwnsItsPartitionsAfresh() {
-        Plan before = Assignment.next(NONE, members(0), -1, null);
-        Plan after = Assignment.next(before, List.of(new Plan.Member(0, 99)), -1, null);
+        Plan before = Assignment.next(NONE, members(0), false, -1, null);
+        Plan after = Assignment.next(before, List.of(new Plan.Member(0, 99)), false, -1, null);
 
         assertThat(after.ownedSince()).containsOnly(2);
     }

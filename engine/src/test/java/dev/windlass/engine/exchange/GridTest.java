@@ -13,7 +13,7 @@ class GridTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 7, 10, 13, 16, 17, 50, 199, 200})
     void everyMessageArrivesInTwoHopsOverLinksThatAreWaitedFor(int members) {
-        Grid grid = Grid.of(members, 1);
+        Grid grid = Grid.of(members, true);
         for (int sender = 0; sender < members; sender++) {
             for (int receiver = 0; receiver < members; receiver++) {
                 int relay = grid.next(Grid.Hop.ALONG_ROW, sender, receiver);
@@ -26,7 +26,7 @@ class GridTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 7, 10, 13, 16, 17, 50, 199, 200, 1000})
     void everyMemberCountsEveryTallyOnce(int members) {
-        Grid grid = Grid.of(members, 1);
+        Grid grid = Grid.of(members, true);
         long[] sums = new SplittableRandom(members).longs(members).toArray();
         long total = Arrays.stream(sums).sum();
         for (Grid.Hop hop : Grid.Hop.values()) {
@@ -49,7 +49,7 @@ class GridTest {
 
     @Test
     void aSmallClusterExchangesDirectly() {
-        Grid grid = Grid.of(5, 40);
+        Grid grid = Grid.of(5, false);
         assertThat(grid.targets(Grid.Hop.ALONG_ROW, 2)).containsExactly(0, 1, 3, 4);
         assertThat(grid.targets(Grid.Hop.ALONG_COLUMN, 2)).isEmpty();
     }

@@ -97,6 +97,18 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--pid-file", paramLabel = "FILE", description = "Writes the process id to a file, and locks it.")
     private @Nullable Path pidFile;
 
+    @Option(
+            names = "--grid-from",
+            paramLabel = "N",
+            description = "From this many nodes on, messages travel by row and column. Default: 40.")
+    private int gridFromNodes = Tuning.defaults().gridFromNodes();
+
+    @Option(
+            names = "--cut-every",
+            paramLabel = "N",
+            description = "Also saves a running loop every N supersteps, and not only by time.")
+    private int cutEverySupersteps = Tuning.defaults().cutEverySupersteps();
+
     @Mixin
     private SettingsOptions options = new SettingsOptions();
 
@@ -143,7 +155,8 @@ public final class NodeCommand implements Callable<Integer> {
             security.get().start(platform.metadata(), data.resolve("audit"));
         }
         backend.attach(Services.on(platform));
-        backend.attach(Node.start(id, engineSettings, Tuning.defaults(), plan, platform));
+        Tuning tuning = Tuning.defaults().withGridFromNodes(gridFromNodes).withCutEverySupersteps(cutEverySupersteps);
+        backend.attach(Node.start(id, engineSettings, tuning, plan, platform));
     }
 
     private void serveHttp(NodeConfig config, Backend backend, Optional<NodeSecurity> security) {
