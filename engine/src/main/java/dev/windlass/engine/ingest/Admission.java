@@ -103,9 +103,12 @@ public final class Admission {
     }
 
     /** A call that takes less than half the grace has left its client time enough. */
-private boolean isHeldUp(long startedAt) { return node.fibers().now() - startedAt >= Math.max(RECENT_MILLIS, node.settings().grace().toMillis() / 2); }
+    private boolean isHeldUp(long startedAt) {
+        return node.fibers().now() - startedAt
+                >= Math.max(RECENT_MILLIS, node.settings().grace().toMillis() / 2);
+    }
 
-private boolean isPast(long time) {
+    private boolean isPast(long time) {
         return node.fibers().now() - time >= RECENT_MILLIS;
     }
 
