@@ -1,7 +1,7 @@
 // Calls the node that served the page.
 
 import { queryOf } from './address.js';
-import { askForToken, authorization } from './token.js';
+import { askForToken, authorization, isAskingForToken } from './token.js';
 
 const MAX_ATTEMPTS = 8;
 const RETRY_MS = 1000;
@@ -31,6 +31,11 @@ export class Api {
     return (await this.open(path, { method, headers, body: JSON.stringify(body) })).json();
   }
 
+  /** Returns each account with its `label` and `size` in a window. An unseen account's label is null. */
+  async lookUp(accounts, window) {
+    return (await this.send('POST', `v1/lookup?window=${window}`, { accounts })).results;
+  }
+
   /** Returns a successful response. It asks again while the cluster says "not now", as it does during a failover. */
   async open(path, request = {}) {
     for (let attempt = 1; ; attempt++) {
@@ -40,7 +45,7 @@ export class Api {
       }
       const problem = await problemOf(response);
       if (problem.status === 401) {
-        askForToken(problem.message);
+        askForToken();
       }
       if (![429, 503].includes(problem.status) || attempt === MAX_ATTEMPTS) {
         throw problem;
@@ -50,6 +55,10 @@ export class Api {
   }
 
   async #fetch(path, request) {
+    // Each refusal is a line in the audit log, so the page does not poll until it has a token.
+    if (isAskingForToken()) {
+      throw new Problem(401, 'This cluster needs a token.');
+    }
     const headers = { ...request.headers, ...authorization() };
     try {
       return await fetch(path, { ...request, headers, signal: this.#signal });

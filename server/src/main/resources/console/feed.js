@@ -1,41 +1,53 @@
-// Follows the published windows. It reads the event stream with fetch, because an EventSource cannot send a token.
+// Reads server-sent events. It uses fetch, because an EventSource cannot send a token.
 
 import { Api, pause } from './api.js';
 
 const RECONNECT_MS = 2000;
 
 /**
- * Calls back with the latest window's number whenever it changes. A hidden tab lets go of its stream: a browser has
- * only six connections to a node, and an analyst has more tabs than that.
+ * Hands the fields of each event to `onEvent` until `signal` aborts. `open(api, lastId)` starts the stream, and starts
+ * it again after a break. A hidden tab lets go of its stream: a browser has only six connections to a node, and an
+ * analyst has more tabs than that.
  */
-export async function followWindows(onWindow) {
+export async function follow({ open, onEvent, onBreak = () => {}, signal = new AbortController().signal }) {
   let connection;
-  document.addEventListener('visibilitychange', () => connection?.abort());
-  while (true) {
+  let lastId;
+  document.addEventListener('visibilitychange', () => connection?.abort(), { signal });
+  while (!signal.aborted) {
+    connection = new AbortController();
     if (document.hidden) {
       await new Promise((resolve) => document.addEventListener('visibilitychange', resolve, { once: true }));
+      continue;
     }
-    connection = new AbortController();
-    // The health badge reports a node that does not answer, so a broken stream is only opened again.
-    await follow(new Api(connection.signal), onWindow).catch(() => {});
+    try {
+      for await (const event of eventsOf(await open(new Api(AbortSignal.any([signal, connection.signal])), lastId))) {
+        lastId = event.id ?? lastId;
+        onEvent(event);
+      }
+    } catch (error) {
+      onBreak(error);
+    }
     connection.abort();
     await pause(RECONNECT_MS);
   }
 }
 
-async function follow(api, onWindow) {
-  const reader = (await api.open('v1/events')).body.pipeThrough(new TextDecoderStream()).getReader();
-  const { published } = await api.get('v1/status');
-  if (published !== null) {
-    onWindow(published);
+/** Calls back with the latest window's number whenever it changes. The health badge reports a broken connection. */
+export function followWindows(onWindow) {
+  async function open(api) {
+    const stream = await api.open('v1/events');
+    onWindow((await api.get('v1/status')).published ?? -1);
+    return stream;
   }
+  follow({ open, onEvent: ({ id }) => id !== undefined && onWindow(Number(id)) });
+}
+
+async function* eventsOf(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let unfinished = '';
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const lines = (unfinished + chunk.value).split('\n');
-    unfinished = lines.pop();
-    const newest = lines.findLast((line) => line.startsWith('id: '));
-    if (newest) {
-      onWindow(Number(newest.slice('id: '.length)));
-    }
+    const events = (unfinished + chunk.value).split('\n\n');
+    unfinished = events.pop();
+    yield* events.map((event) => Object.fromEntries(event.split('\n').map((line) => line.split(/: (.*)/s))));
   }
 }

@@ -1,6 +1,6 @@
 // Fits a layout into an element, and lets the user drag and zoom it.
 
-const MARGIN = { x: 70, y: 40 };
+const MARGIN = { x: 84, y: 32 };
 const MAX_FITTED_SCALE = 60;
 const MAX_STRETCH = 1.6;
 const MAX_ZOOM = 40;

@@ -30,16 +30,16 @@ export function drawGraph({ links, focus, goal, addressFor, newFrom = Infinity }
   const byImportance = shapes.toSorted((a, b) => isMarked(b.node) - isMarked(a.node) || b.node.degree - a.node.degree);
   const camera = new Camera(canvas, layOut(nodes), (points) => {
     shapes.forEach((shape) => place(shape, points));
-    placeNames(byImportance, points);
+    placeNames(byImportance, points, canvas.clientWidth);
   });
   const kinds = [...new Set(links.map((link) => link.kind))].filter(Boolean).sort().slice(0, MAX_LEGEND_KINDS);
-  return html('div', { class: 'graph' }, canvas,
-    html('div', { class: 'legend' }, kinds.map(kindTag),
-      links.some((link) => link.time >= newFrom) && html('span', { class: 'kind new' }, 'new in this window')),
-    html('div', { class: 'joined zoom' },
-      button('+', () => camera.zoomBy(ZOOM_STEP)),
-      button('−', () => camera.zoomBy(1 / ZOOM_STEP)),
-      button('Fit', () => camera.fit())));
+  const legend = html('div', { class: 'legend' }, kinds.map(kindTag),
+    links.some((link) => link.time >= newFrom) && html('span', { class: 'kind new' }, 'new in this window'));
+  const zoom = html('div', { class: 'joined' },
+    button('+', () => camera.zoomBy(ZOOM_STEP)),
+    button('−', () => camera.zoomBy(1 / ZOOM_STEP)),
+    button('Fit', () => camera.fit()));
+  return html('div', { class: 'graph' }, canvas, html('div', { class: 'graph-foot' }, legend, zoom));
 }
 
 function shapeOf(node, isMarked, isNew, addressFor) {
@@ -65,16 +65,19 @@ function place({ node, anchor, line }, points) {
 }
 
 /** Puts each name on the first side of its account that is free, or hides it until there is room or it is pointed at. */
-function placeNames(shapes, points) {
+function placeNames(shapes, points, canvasWidth) {
   const boxAt = ({ x, y }, width, height) => ({ x, y, width, height });
   const overlap = (a, b) => 2 * Math.abs(a.x - b.x) < a.width + b.width && 2 * Math.abs(a.y - b.y) < a.height + b.height;
   const taken = shapes.map(({ node, radius }) => boxAt(points[node.index], 2 * radius, 2 * radius));
+  // Part of an id would read as another id.
+  const isCut = ({ x, width }) => x < width / 2 || x > canvasWidth - width / 2;
+  const isFree = (box) => !isCut(box) && !taken.some((other) => overlap(box, other));
   shapes.forEach(({ node, radius, name, nameWidth }, rank) => {
     const { x, y } = points[node.index];
     const [across, down] = [radius + nameWidth / 2 + 4, radius + LETTER.height / 2 + 3];
     const sides = [[0, down], [0, -down], [across, 0], [-across, 0]]
       .map(([dx, dy]) => boxAt({ x: x + dx, y: y + dy }, nameWidth, LETTER.height));
-    const box = sides.find((side) => !taken.some((other) => overlap(side, other))) ?? (rank === 0 ? sides[0] : null);
+    const box = sides.find(isFree) ?? (rank === 0 ? sides[0] : null);
     name.classList.toggle('crowded', box === null);
     setAttributes(name, { x: (box ?? sides[0]).x - x, y: (box ?? sides[0]).y - y });
     if (box) {

@@ -1,6 +1,6 @@
 // Shows the view that the address names, and keeps a live one up to date.
 //
-// A view is a module that exports `title` and `render({ api, params, summary })`, which resolves to its elements.
+// A view is a module that exports `title` and `render({ api, signal, params, summary })`. That resolves to its elements.
 // `readsWindow` gives it the window bar and that window's `summary`. `live` renders it again as time passes.
 
 import { addressOf, currentAddress, go } from './address.js';
@@ -9,13 +9,15 @@ import { html } from './dom.js';
 import { followWindows } from './feed.js';
 import { watchHealth } from './health.js';
 import * as cluster from './view-cluster.js';
+import * as hubs from './view-hubs.js';
 import * as overview from './view-overview.js';
 import * as path from './view-path.js';
 import * as ring from './view-ring.js';
+import * as watchlists from './view-watchlists.js';
 import { link, message } from './widgets.js';
 import { hideWindowBar, noteLatestWindow, showWindow } from './window-bar.js';
 
-const VIEWS = new Map(Object.entries({ overview, ring, path, cluster }));
+const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, cluster }));
 const REFRESH_MS = 1000;
 const main = document.querySelector('main');
 
@@ -30,7 +32,7 @@ async function show() {
   rendering = new AbortController();
   const { signal } = rendering;
   isBusy = true;
-  const outcome = await render(new Api(signal)).then((content) => ({ content }), (error) => ({ error }));
+  const outcome = await render(signal).then((content) => ({ content }), (error) => ({ error }));
   if (!signal.aborted) {
     isBusy = false;
     hasFailed = 'error' in outcome;
@@ -39,12 +41,13 @@ async function show() {
   }
 }
 
-async function render(api) {
+async function render(signal) {
+  const api = new Api(signal);
   const { view: name, params } = currentAddress();
   const view = VIEWS.get(name);
   if (!view?.readsWindow) {
     hideWindowBar();
-    return view ? view.render({ api, params }) : message('No such view', link('#overview', 'Go to the overview'));
+    return view ? view.render({ api, signal, params }) : message('No such view', link('#overview', 'Go to the overview'));
   }
   const summary = await api.get('v1/windows/latest', { window: params.window }).catch((error) => {
     if (error.name !== 'AbortError' && params.window !== undefined) {
@@ -54,14 +57,14 @@ async function render(api) {
   });
   shownWindow = summary.window;
   showWindow(summary, view.live && params.window === undefined);
-  return view.render({ api, params, summary });
+  return view.render({ api, signal, params, summary });
 }
 
 function explain(error) {
   if (error.status === undefined) {
     console.error(error);
   }
-  const titles = { 401: 'Sign in to go on', 404: 'Nothing here yet', 410: 'This window is no longer kept' };
+  const titles = { 401: 'Sign in to go on', 403: 'Not allowed', 404: 'Nothing here yet', 410: 'This window is no longer kept' };
   return message(titles[error.status] ?? 'This view cannot be shown', error.message);
 }
 

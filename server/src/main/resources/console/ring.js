@@ -7,7 +7,7 @@ export class Ring {
 
   /** Returns an account's ring, or null if no link has named the account by that window. */
   static async of(api, account, window) {
-    const { results: [found] } = await api.send('POST', `v1/lookup?window=${window}`, { accounts: [account] });
+    const [found] = await api.lookUp([account], window);
     return found.label === null ? null : new Ring(api, found, window);
   }
 

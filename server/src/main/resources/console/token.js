@@ -10,11 +10,16 @@ export function authorization() {
   return token === null ? {} : { Authorization: `Bearer ${token}` };
 }
 
-export function askForToken(reason) {
-  if (!dialog.open) {
-    dialog.querySelector('p').textContent = reason;
-    dialog.showModal();
-  }
+export function askForToken() {
+  const hasTried = sessionStorage.getItem(KEY) !== null;
+  dialog.querySelector('p').textContent = hasTried
+    ? 'That token is not known, or has been revoked.'
+    : 'This cluster needs a token. It is kept until you close this tab.';
+  dialog.showModal();
+}
+
+export function isAskingForToken() {
+  return dialog.open;
 }
 
 signOut.hidden = sessionStorage.getItem(KEY) === null;

@@ -26,9 +26,9 @@ export async function render({ api, params: { from, to }, summary: { window } })
 }
 
 async function answer(api, from, to, window) {
-  const [{ connected, links }, { results: ends }] = await Promise.all([
+  const [{ connected, links }, ends] = await Promise.all([
     api.get('v1/path', { from, to, window }),
-    api.send('POST', `v1/lookup?window=${window}`, { accounts: [from, to] }),
+    api.lookUp([from, to], window),
   ]);
   if (!connected) {
     return message(`Not linked in window ${window}`, ends.map(whereabouts));

@@ -7,7 +7,9 @@ import { historyCard } from './ring-history.js';
 import { membersCard } from './ring-members.js';
 import { linksToDraw, MAX_DRAWN_ACCOUNTS } from './ring-tree.js';
 import { Ring } from './ring.js';
-import { accountLink, card, columns, figures, form, heading, id, idInput, link, message, note } from './widgets.js';
+import {
+  accountLink, button, card, columns, figures, form, heading, id, idInput, later, link, message,
+} from './widgets.js';
 
 export const title = 'Ring';
 export const readsWindow = true;
@@ -28,6 +30,7 @@ export async function render({ api, params: { account }, summary }) {
     (window === null ? '–' : link(addressWith({ window }), time(window * (summary.end - summary.start))));
   return [
     heading(['Ring of ', id(account)],
+      button('Watch', () => go(addressOf('watchlists', { account }))),
       form('Why linked?', ({ to }) => go(addressOf('path', { from: account, to })), idInput('to', 'Another account'))),
     figures(
       ['Accounts', count(ring.size)],
@@ -39,17 +42,14 @@ export async function render({ api, params: { account }, summary }) {
   ];
 }
 
-/** Paths across a giant take a while, so the rest of the view does not wait for the picture. */
 function drawingCard(ring, members, merges, summary) {
-  const placeholder = note('Tracing the links…');
   const addressFor = (to) => addressOf('path', { from: ring.account, to });
-  linksToDraw(ring, members, merges).then(
-    (links) => placeholder.replaceWith(drawGraph({ links, focus: ring.account, addressFor, newFrom: summary.start })),
-    (error) => placeholder.replaceChildren(error.message));
+  const drawing = linksToDraw(ring, members, merges)
+    .then((links) => drawGraph({ links, focus: ring.account, addressFor, newFrom: summary.start }));
   const hint = ring.size > MAX_DRAWN_ACCOUNTS
     ? 'Too large to draw whole: these lead from the account to the newest arrivals'
     : 'Choose an account to see why it is linked';
-  return card({ name: 'drawing', title: 'The links that joined it', hint }, placeholder);
+  return card({ name: 'drawing', title: 'The links that joined it', hint }, later('Tracing the links…', drawing));
 }
 
 function unseen(account, window) {

@@ -43,6 +43,13 @@ export function note(...text) {
   return html('p', { class: 'note' }, text);
 }
 
+/** Stands in for an element that takes a while, so that the rest of a view does not wait for it. */
+export function later(text, promise) {
+  const placeholder = note(text);
+  promise.then((element) => placeholder.replaceWith(element), (error) => placeholder.replaceChildren(error.message));
+  return placeholder;
+}
+
 /** Fills the page in place of a result. */
 export function message(title, ...text) {
   return html('section', { class: 'card message' }, html('h2', {}, title), html('p', {}, text));

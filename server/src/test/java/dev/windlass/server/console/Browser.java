@@ -33,6 +33,8 @@ record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
                 .addArguments("--disable-gpu", "--disable-dev-shm-usage", "--disable-quic", "--no-first-run")
                 .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync")
                 .setExperimentalOption("prefs", Map.of("download.default_directory", downloads.toString()));
+        // A secured test cluster has just made its own certificate authority.
+        options.setAcceptInsecureCerts(true);
         if (System.getProperty("user.name").equals("root")) {
             // Chromium does not start as root with its sandbox.
             options.addArguments("--no-sandbox");
@@ -82,6 +84,10 @@ record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
     void click(String id, String text) {
         By target = By.xpath("//*[@id='%s']//*[self::a or self::button][.='%s']".formatted(id, text));
         untilDone(text, () -> driver.findElement(target).click());
+    }
+
+    void confirm() {
+        driver.switchTo().alert().accept();
     }
 
     /** Replaces what an input holds, and presses Enter. */

@@ -169,6 +169,64 @@ class ConsoleIT {
     }
 
     @Test
+    void aWatchlistShowsItsRingsGrowing() throws IOException {
+        publish(List.of("mule:1,mule:2"));
+        browser.open(home + "#ring?account=mule:2");
+        browser.click(".heading button");
+        browser.enter("#watchlists input[name=name]", "no spaces");
+        browser.await("#toast", "is not valid");
+        browser.enter("#watchlists input[name=name]", "case-17");
+        browser.await("#watched tr", "mule:2mule:12");
+
+        long window = publish(List.of("mule:1,mule:3"));
+        browser.await("#changes tr", window + "mule:22 → 3+1");
+        browser.open(browser.url());
+        browser.await("#changes tr", window + "mule:22 → 3+1");
+        browser.screenshot("watchlist");
+
+        browser.click(".heading button");
+        browser.confirm();
+        browser.await("#watchlists", "There are none yet");
+    }
+
+    @Test
+    void aJunkHubIsFoundAndDenied() throws IOException {
+        long window = publish(List.of("card:test,shop:1", "card:test,shop:2", "card:test,shop:3", "shop:4,shop:5"));
+        browser.open(home + "#hubs");
+        browser.await("#busiest tr", "card:test375.00%");
+        browser.click("busiest", "Deny");
+        browser.confirm();
+        browser.await("#deny-list td", "card:test");
+        browser.await("#busiest td", "denied");
+        browser.screenshot("hubs");
+
+        String link = "card:test,shop:6," + Duration.ofDays(window + 1).toMillis();
+        assertThat(cluster.send(0, "denied", link).at("/rejected/0/reason").asString())
+                .isEqualTo("denied");
+    }
+
+    @Test
+    void aSecuredClusterAsksForAToken(@TempDir Path directory) throws IOException {
+        try (RunningCluster secured = RunningCluster.create(directory, 1, "--secure")) {
+            browser.open("https://127.0.0.1:" + secured.port() + "/#cluster");
+            browser.await("dialog[open]");
+            browser.screenshot("sign-in");
+            browser.enter("dialog input", "wrong");
+            browser.await("dialog[open] p", "That token is not known");
+            browser.enter(
+                    "dialog input",
+                    Files.readString(directory.resolve("data/credentials/admin.token"))
+                            .strip());
+            browser.await(FIGURES, "1 of 1");
+            assertThat(browser.url()).endsWith("/#cluster");
+
+            browser.click("#forget-token");
+            browser.await(".message", "Sign in to go on");
+            browser.open("about:blank");
+        }
+    }
+
+    @Test
     void theClusterShowsItsHealthAndLag() throws IOException {
         browser.open(home);
         browser.await("#health", "Healthy");
