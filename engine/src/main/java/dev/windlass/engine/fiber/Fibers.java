@@ -3,7 +3,6 @@ package dev.windlass.engine.fiber;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Scheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -93,14 +92,11 @@ public final class Fibers {
         return result.getFirst();
     }
 
-    /** Runs copies of a task beside the fibers. Even a cancelled caller waits for them, so that none outlives it. */
+    /** Runs up to {@code copies} copies of a task at once. Even a cancelled caller waits, so that none outlives it. */
     public void compute(int copies, Runnable task) {
         Scope scope = Scope.CURRENT.get();
         scope.checkNotCancelled();
-        CompletableFuture<?>[] running = new CompletableFuture<?>[copies];
-        Arrays.setAll(running, _ -> scheduler.compute(task));
-        CompletableFuture<Void> all = CompletableFuture.allOf(running);
-        scheduler.park(all);
+        CompletableFuture<Void> all = scheduler.computeAndWait(copies, task);
         scope.checkNotCancelled();
         rethrowing(all);
     }

@@ -27,10 +27,19 @@ public final class Scope {
 
     /** Starts a fiber. Any exception that escapes it is a bug, and stops the node. */
     public void spawn(Runnable body) {
+        scheduler.spawn(counted(body));
+    }
+
+    /** Starts a fiber that spends its time in many calls of {@link Fibers#compute}. */
+    public void spawnComputing(Runnable body) {
+        scheduler.spawnComputing(counted(body));
+    }
+
+    private Runnable counted(Runnable body) {
         if (liveFibers++ == 0) {
             idle = new CompletableFuture<>();
         }
-        scheduler.spawn(() -> {
+        return () -> {
             try {
                 run(body);
             } finally {
@@ -38,7 +47,7 @@ public final class Scope {
                     idle.complete(null);
                 }
             }
-        });
+        };
     }
 
     public void cancel() {

@@ -4,6 +4,6 @@ package dev.windlass.engine.loop;
 public interface Threads {
     int count();
 
-    /** Runs {@code copies} copies of a task at once, and returns or throws only when all have ended. */
+    /** Runs from one to {@code copies} copies of a task at once, and returns or throws only when all have ended. */
     void run(int copies, Runnable task);
 }

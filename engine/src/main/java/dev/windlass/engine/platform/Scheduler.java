@@ -1,5 +1,6 @@
 package dev.windlass.engine.platform;
 
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -23,6 +24,11 @@ public interface Scheduler {
     /** Starts a fiber, which first runs some time after this call has returned. */
     void spawn(Runnable fiber);
 
+    /** Starts a fiber that computes often, and so is worth a thread on which it can do that itself. */
+    default void spawnComputing(Runnable fiber) {
+        spawn(fiber);
+    }
+
     /**
      * Runs a task that never parks, in a turn of its own. That may be on the calling thread and before this call returns,
      * which saves waking another thread.
@@ -42,6 +48,18 @@ public interface Scheduler {
 
     /** Does the same few milliseconds of work on every node, beside the fibers and without queueing behind any other. */
     CompletableFuture<Void> doStandardWork();
+
+    /**
+     * Gives up the calling fiber's turn while copies of {@code work} run, and returns their completed future. The copies
+     * must share one pool of work, because those that have not started when another ends may never run.
+     */
+    default CompletableFuture<Void> computeAndWait(int copies, Runnable work) {
+        CompletableFuture<?>[] running = new CompletableFuture<?>[copies];
+        Arrays.setAll(running, _ -> compute(work));
+        CompletableFuture<Void> all = CompletableFuture.allOf(running);
+        park(all);
+        return all;
+    }
 
     /** Returns how many calls of {@link #compute} can usefully run at once. */
     int cores();

@@ -4,6 +4,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
@@ -58,10 +59,12 @@ public final class ThreadScheduler implements Scheduler {
 
     @Override
     public void spawn(Runnable fiber) {
-        Thread.startVirtualThread(() -> {
-            turn.lock();
-            runAndUnlock(fiber);
-        });
+        Thread.startVirtualThread(() -> runWhenFree(fiber));
+    }
+
+    @Override
+    public void spawnComputing(Runnable fiber) {
+        Thread.ofPlatform().name("compute-fiber").daemon().start(() -> runWhenFree(fiber));
     }
 
     @Override
@@ -105,9 +108,52 @@ public final class ThreadScheduler implements Scheduler {
                 standardWorkThread);
     }
 
+    /** A fiber with a platform thread runs one copy itself, so that little work waits for no other thread to wake. */
+    @Override
+    public CompletableFuture<Void> computeAndWait(int copies, Runnable work) {
+        if (Thread.currentThread().isVirtual()) {
+            return Scheduler.super.computeAndWait(copies, work);
+        }
+        turn.unlock();
+        try {
+            // The calling thread is the one party at first, and each helper that is in time becomes another.
+            Phaser working = new Phaser(1);
+            CompletableFuture<Void> outcome = new CompletableFuture<>();
+            for (int copy = 1; copy < copies; copy++) {
+                computeThreads.execute(() -> {
+                    if (working.register() >= 0) {
+                        runCopy(work, outcome, working);
+                    }
+                });
+            }
+            runCopy(work, outcome, working);
+            working.awaitAdvance(0);
+            outcome.complete(null);
+            return outcome;
+        } finally {
+            turn.lock();
+        }
+    }
+
     @Override
     public int cores() {
         return cores;
+    }
+
+    /** The last party to leave terminates the phaser, which turns later ones away. */
+    private static void runCopy(Runnable work, CompletableFuture<Void> outcome, Phaser working) {
+        try {
+            work.run();
+        } catch (RuntimeException | Error e) {
+            outcome.completeExceptionally(e);
+        } finally {
+            working.arriveAndDeregister();
+        }
+    }
+
+    private void runWhenFree(Runnable fiber) {
+        turn.lock();
+        runAndUnlock(fiber);
     }
 
     private void runAndUnlock(Runnable task) {

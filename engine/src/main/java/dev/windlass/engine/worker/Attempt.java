@@ -71,7 +71,7 @@ final class Attempt {
         this.scope = node.fibers().newScope();
         this.exchange = new Exchange(node, plan, scope);
         this.threads = threads;
-        scope.spawn(() -> soleAttempt.hold(this::run));
+        scope.spawnComputing(() -> soleAttempt.hold(this::run));
     }
 
     void direct(@Nullable Batch batch) {

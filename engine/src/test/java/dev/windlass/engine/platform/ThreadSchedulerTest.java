@@ -1,0 +1,92 @@
+package dev.windlass.engine.platform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.fiber.Fibers;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ThreadSchedulerTest {
+    private final Fibers fibers = new Fibers(new ThreadScheduler(4));
+
+    @Test
+    void noCopyRunsAfterComputeHasReturned() {
+        AtomicInteger round = new AtomicInteger();
+        AtomicInteger strays = new AtomicInteger();
+
+        int rounds = onComputingFiber(() -> {
+            while (round.get() < 5_000) {
+                int own = round.get();
+                fibers.compute(4, () -> {
+                    LockSupport.parkNanos(1);
+                    strays.addAndGet(round.get() == own ? 0 : 1);
+                });
+                round.incrementAndGet();
+            }
+            return round.get();
+        });
+
+        assertThat(rounds).isEqualTo(5_000);
+        assertThat(strays).hasValue(0);
+    }
+
+    @Test
+    void otherFibersRunWhileOneComputesOnItsOwnThread() {
+        CompletableFuture<String> fromOther = new CompletableFuture<>();
+
+        String seen = onComputingFiber(() -> {
+            fibers.spawn(() -> fromOther.complete("ran"));
+            return fibers.compute(fromOther::join);
+        });
+
+        assertThat(seen).isEqualTo("ran");
+    }
+
+    @Test
+    void aHelpersExceptionReachesTheFiber() {
+        CompletableFuture<Void> helped = new CompletableFuture<>();
+
+        String message = onComputingFiber(() -> {
+            Thread own = Thread.currentThread();
+            try {
+                fibers.compute(2, () -> {
+                    if (Thread.currentThread().equals(own)) {
+                        helped.join();
+                        return;
+                    }
+                    helped.complete(null);
+                    throw new IllegalStateException("from the helper");
+                });
+                return "nothing was thrown";
+            } catch (IllegalStateException e) {
+                return String.valueOf(e.getMessage());
+            }
+        });
+
+        assertThat(message).isEqualTo("from the helper");
+    }
+
+    @Test
+    void aTaskWaitsForTheTurnOfTheFiberThatAsksForIt() {
+        CompletableFuture<Boolean> ran = new CompletableFuture<>();
+
+        boolean ranAtOnce = fibers.enter(() -> {
+            fibers.runInTurn(() -> ran.complete(true));
+            return ran.isDone();
+        });
+
+        assertThat(ranAtOnce).isFalse();
+        assertThat(ran.join()).isTrue();
+    }
+
+    private <T> T onComputingFiber(Supplier<T> body) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        fibers.newScope().spawnComputing(() -> result.complete(body.get()));
+        return result.join();
+    }
+}
