@@ -89,7 +89,8 @@ public final class PartitionLoop {
     synchronized void restoreHeader(CutPart.Header header, List<Rows> input) {
         stage = header.position().stage();
         totals = header.totals();
-        run = newRun(stage);
+        // The job may have been replaced by one with fewer loops. That must fail the attempt, and not the node.
+        runJob("while restoring loop " + stage, () -> run = newRun(stage));
         preparedBatches = input.size();
         if (stage == 0) {
             runJob("while preparing its input", () -> input.forEach(run::addInput));

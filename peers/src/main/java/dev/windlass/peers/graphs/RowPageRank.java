@@ -20,7 +20,6 @@ import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.examples.Edge;
-import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -32,12 +31,10 @@ import java.util.stream.IntStream;
 record RowPageRank(KeyedRows vertices, Rows edges) implements Loop {
     private static final int DEGREE = 1;
     private static final int SCORE = 2;
-    private static final LongBinaryOperator SUM =
-            (one, other) -> doubleToRawLongBits(longBitsToDouble(one) + longBitsToDouble(other));
     private static final Channel EDGES = Channel.byKey("edges", 2);
-    private static final Channel SHARES = Channel.byKey("shares", 2).combinedBy(Combiner.of(SUM));
+    private static final Channel SHARES = Channel.byKey("shares", 2).combinedBy(Combiner.of(RowPageRank::sum));
     private static final Aggregate COUNT = Aggregate.sum("count");
-    private static final Aggregate DANGLING = new Aggregate("dangling", 0, SUM);
+    private static final Aggregate DANGLING = new Aggregate("dangling", 0, RowPageRank::sum);
     private static final TableSpec RANKS = new TableSpec("ranks", 2);
     private static final Query ALL = new Query("all", Routing.BY_KEY, (_, state) -> {
         TableView ranks = state.table(RANKS);
@@ -97,6 +94,10 @@ record RowPageRank(KeyedRows vertices, Rows edges) implements Loop {
         for (int vertex = 0; vertex < slots.length; vertex++) {
             ranks.set(slots[vertex], 1, doubleToRawLongBits(longBitsToDouble(vertices.get(vertex, SCORE)) / count));
         }
+    }
+
+    private static long sum(long one, long other) {
+        return doubleToRawLongBits(longBitsToDouble(one) + longBitsToDouble(other));
     }
 
     /** Updates the scores, and returns what each vertex sends along an edge. */
