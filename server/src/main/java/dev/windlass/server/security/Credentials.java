@@ -46,6 +46,10 @@ public record Credentials(Path root) {
     public void issue(List<String> hosts, List<String> sharedNames, Duration lifetime) throws IOException {
         Stream.concat(hosts.stream(), sharedNames.stream()).forEach(Credentials::checkHost);
         Files.createDirectories(root, OWNER_ONLY);
+        boolean empty = DurableFiles.list(root).isEmpty();
+        if (!empty && Files.notExists(authorityFile()) && Files.notExists(keyFile())) {
+            throw new IOException(root + " holds other files. Credentials need a folder of their own");
+        }
         // Files get their mode only after they are written, so until then the folders must hide them.
         Files.setPosixFilePermissions(root, OWNER_ONLY.value());
         try {
@@ -67,7 +71,7 @@ public record Credentials(Path root) {
     }
 
     private Authority authority() throws IOException, GeneralSecurityException {
-        Path file = root.resolve("ca-key.pem");
+        Path file = keyFile();
         if (Files.notExists(file)) {
             if (Files.exists(authorityFile())) {
                 throw new IOException(file + " is missing. Put it back, or use an empty folder for a new authority");
@@ -93,6 +97,10 @@ public record Credentials(Path root) {
                     "first-" + role, roles, Files.getLastModifiedTime(file).toMillis(), Secrets.hash(secret)));
         }
         return TokenList.of(tokens);
+    }
+
+    private Path keyFile() {
+        return root.resolve("ca-key.pem");
     }
 
     private Path secretFile(Role role) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.client.Login;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -21,18 +22,27 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Calls one node on loopback, once for each method call. */
-public record Caller(int port) {
+public record Caller(int port, Login login) {
     public static final String BINARY = "application/octet-stream";
     public static final String CSV = "text/csv";
     public static final String JSON_LINES = "application/x-ndjson";
 
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    private static final HttpClient HTTP =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final Map<Login, HttpClient> CLIENTS = new ConcurrentHashMap<>();
+
+    public Caller(int port) {
+        this(port, Login.NONE);
+    }
+
+    /** Returns a caller with another token, or with none. */
+    public Caller as(String token) {
+        return new Caller(port, new Login(token, login.tls()));
+    }
 
     public record Answer(HttpResponse<String> response) {
         public int status() {
@@ -88,7 +98,8 @@ public record Caller(int port) {
     }
 
     public HttpRequest.Builder request(String path) {
-        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+        return HttpRequest.newBuilder(
+                        URI.create((login.tls() == null ? "http" : "https") + "://127.0.0.1:" + port + path))
                 .timeout(TIMEOUT);
     }
 
@@ -125,7 +136,8 @@ public record Caller(int port) {
 
     public <T> HttpResponse<T> send(HttpRequest.Builder request, BodyHandler<T> handler) {
         try {
-            return HTTP.send(request.build(), handler);
+            return CLIENTS.computeIfAbsent(login, _ -> login.httpClient().build())
+                    .send(login.authorized(request), handler);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException e) {

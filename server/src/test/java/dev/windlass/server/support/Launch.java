@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -29,6 +30,11 @@ public record Launch(Process process, Path stdout, Path stderr) implements AutoC
     }
 
     public static Launch startThrough(Path launcher, Path directory, Object... arguments) throws IOException {
+        return startWith(Map.of(), launcher, directory, arguments);
+    }
+
+    public static Launch startWith(Map<String, String> environment, Path launcher, Path directory, Object... arguments)
+            throws IOException {
         List<String> command = new ArrayList<>(List.of(launcher.toString()));
         for (Object argument : arguments) {
             command.addAll(
@@ -43,6 +49,7 @@ public record Launch(Process process, Path stdout, Path stderr) implements AutoC
                 .redirectOutput(stdout.toFile())
                 .redirectError(stderr.toFile());
         builder.environment().put("WINDLASS_JAVA_OPTS", "-Xmx768m -XX:ActiveProcessorCount=2");
+        builder.environment().putAll(environment);
         return new Launch(builder.start(), stdout, stderr);
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.server.support;
 
+import dev.windlass.client.Login;
 import dev.windlass.cluster.Port;
 import dev.windlass.server.support.Caller.Answer;
 import java.io.IOException;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** Real node processes, started by {@code ./windlass cluster} with their data in {@code directory/data}. */
-public record RunningCluster(Launch launch, Path directory, int port) implements AutoCloseable {
+public record RunningCluster(Launch launch, Path directory, int port, Login login) implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Duration POLL = Duration.ofMillis(50);
 
@@ -30,7 +31,7 @@ public record RunningCluster(Launch launch, Path directory, int port) implements
     }
 
     public Caller node(int id) {
-        return new Caller(port + id * Port.PER_NODE);
+        return new Caller(port + id * Port.PER_NODE, login);
     }
 
     /** Returns a node's entry in {@code cluster.json}. */
@@ -99,7 +100,7 @@ public record RunningCluster(Launch launch, Path directory, int port) implements
             if (!launch.process().isAlive()) {
                 throw new AssertionError("The cluster ended");
             }
-            return new RunningCluster(launch, directory, port);
+            return new RunningCluster(launch, directory, port, Login.toLocalCluster(directory.resolve("data")));
         } catch (AssertionError e) {
             launch.close();
             throw new AssertionError(e.getMessage() + ": " + Files.readString(launch.stderr()), e);

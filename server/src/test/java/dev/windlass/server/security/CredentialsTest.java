@@ -1,0 +1,92 @@
+package dev.windlass.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsTest {
+    private static final Duration DAY = Duration.ofDays(1);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void aSecondRunKeepsTheAuthorityAndTheTokens() throws IOException {
+        Credentials credentials = issue("ours", "a", DAY);
+        String token =
+                Files.readString(credentials.root().resolve("read.token")).strip();
+        credentials.issue(List.of("10.0.0.2"), List.of("balancer.test"), DAY);
+
+        Path added = credentials.folderOf("10.0.0.2");
+        for (String file : List.of(Credentials.AUTHORITY, Credentials.FIRST_TOKENS)) {
+            assertThat(added.resolve(file))
+                    .hasSameBinaryContentAs(credentials.folderOf("a").resolve(file));
+        }
+        assertThat(added.resolve(Credentials.FIRST_TOKENS))
+                .content()
+                .contains(Secrets.hash(token))
+                .doesNotContain(token);
+        assertThat(Authority.hostNames(new NodeSecurity(added, "10.0.0.2").tls().certificate()))
+                .containsExactly("10.0.0.2", "localhost", "127.0.0.1", "balancer.test");
+        for (Path secret :
+                List.of(added.resolve(Credentials.IDENTITY), credentials.root().resolve("ca-key.pem"))) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
+                    .isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void aNodeRefusesACertificateThatItsPeersWouldRefuse() throws IOException {
+        Path folder = issue("ours", "a", DAY).folderOf("a");
+        assertUnusable(folder, "b", "this node is b");
+        assertUnusable(issue("old", "a", Duration.ofHours(-1)).folderOf("a"), "a", "NotAfter");
+
+        Path identity = folder.resolve(Credentials.IDENTITY);
+        Path foreign = issue("theirs", "a", DAY).folderOf("a").resolve(Credentials.IDENTITY);
+        Files.copy(foreign, identity, StandardCopyOption.REPLACE_EXISTING);
+        assertUnusable(folder, "a", "is not a key with a valid certificate");
+
+        Files.writeString(identity, "");
+        assertUnusable(folder, "a", "is not a key with a valid certificate");
+    }
+
+    @Test
+    void doesNotQuietlyReplaceAnAuthorityWhoseKeyWasPutAway() throws IOException {
+        Files.delete(issue("ours", "a", DAY).root().resolve("ca-key.pem"));
+
+        assertThatIOException().isThrownBy(() -> issue("ours", "b", DAY)).withMessageContaining("is missing");
+    }
+
+    @Test
+    void aHostIsNoPath() {
+        assertThatIllegalArgumentException().isThrownBy(() -> issue("ours", "../a", DAY));
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void leavesAFolderWithOtherFilesAlone() throws IOException {
+        Files.createFile(directory.resolve("notes.txt"));
+
+        assertThatIOException().isThrownBy(() -> issue(".", "a", DAY)).withMessageContaining("other files");
+    }
+
+    private Credentials issue(String name, String host, Duration lifetime) throws IOException {
+        Credentials credentials = new Credentials(directory.resolve(name));
+        credentials.issue(List.of(host), List.of(), lifetime);
+        return credentials;
+    }
+
+    private static void assertUnusable(Path folder, String host, String cause) {
+        assertThatIOException().isThrownBy(() -> new NodeSecurity(folder, host)).withMessageContaining(cause);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.windlass.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.server.http.Problem;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class KnownTokensTest {
+    private static final Token ADMIN = new Token("first-admin", List.of(Role.ADMIN), 0, "a");
+    private static final Token READER = new Token("first-read", List.of(Role.READ), 0, "r");
+    private static final TokenList FIRST = TokenList.of(List.of(ADMIN, READER));
+
+    private final FlakyMetadata metadata = new FlakyMetadata();
+    private final TokenRegister register = new TokenRegister(metadata);
+    private long nowNanos;
+    private KnownTokens known;
+
+    @BeforeEach
+    void start() throws InterruptedException {
+        register.update(list -> list.adopting(FIRST));
+        known = new KnownTokens(register, () -> nowNanos);
+    }
+
+    @Test
+    void aNodeThatIsCutOffBelievesNoTokenPastTheBound() throws InterruptedException {
+        metadata.cutOff = true;
+        nowNanos += KnownTokens.MAX_AGE.toNanos() - 1;
+        assertThat(known.find("r")).contains(READER);
+
+        nowNanos++;
+        assertRefused(503, () -> known.find("r"));
+        assertRefused(503, () -> known.isStillValid(READER));
+        assertRefused(503, known::refresh);
+
+        metadata.cutOff = false;
+        known.refresh();
+        assertThat(known.find("r")).contains(READER);
+    }
+
+    @Test
+    void aPauseWhileTheAnswerIsOnItsWayCountsAsAge() throws InterruptedException {
+        metadata.afterRead = () -> nowNanos += KnownTokens.MAX_AGE.toNanos();
+        known.refresh();
+
+        assertRefused(503, () -> known.find("r"));
+    }
+
+    @Test
+    void findsANewTokenButAsksAtMostOnceASecond() throws InterruptedException {
+        Token later = new Token("later", List.of(Role.READ), 0, "l");
+        register.update(list -> list.with(later));
+        nowNanos += KnownTokens.FRESH.toNanos();
+        assertThat(known.find("l")).contains(later);
+
+        metadata.cutOff = true;
+        assertThat(known.find("unknown")).isEmpty();
+    }
+
+    @Test
+    void aRestartDoesNotBringBackARevokedFirstToken() throws InterruptedException {
+        register.update(list -> list.without(READER));
+        register.update(list -> list.adopting(FIRST));
+
+        assertThat(register.read().tokens()).containsExactly(ADMIN);
+    }
+
+    @Test
+    void aNewFirstTokenReplacesTheLostOneForGood() throws InterruptedException {
+        Token replacement = new Token(ADMIN.name(), ADMIN.roles(), 1, "b");
+        register.update(list -> list.adopting(TokenList.of(List.of(replacement, READER))));
+        register.update(list -> list.adopting(FIRST));
+
+        assertThat(register.read().tokens()).containsExactlyInAnyOrder(replacement, READER);
+    }
+
+    @Test
+    void aWriteWhoseAnswerIsLostCountsOnce() throws InterruptedException {
+        Token later = new Token("later", List.of(Role.READ), 0, "l");
+        metadata.loseWriteAnswers = true;
+        register.update(list -> list.with(later));
+
+        assertThat(register.read().tokens()).containsExactly(ADMIN, READER, later);
+    }
+
+    @Test
+    void keepsTheLastAdministratorAndEachNameForOneToken() {
+        assertRefused(409, () -> register.update(list -> list.without(ADMIN)));
+        assertRefused(409, () -> register.update(list -> list.with(new Token(READER.name(), READER.roles(), 1, "x"))));
+    }
+
+    @Test
+    void refusesANewerFormat() {
+        assertThatIOException()
+                .isThrownBy(() -> TokenList.fromJson("{\"format\": 2}".getBytes(StandardCharsets.UTF_8), "The list"))
+                .withMessageContaining("format 2");
+    }
+
+    static void assertRefused(int status, ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        Problem.class, problem -> assertThat(problem.status()).isEqualTo(status));
+    }
+}
