@@ -24,6 +24,7 @@
     <module>server</module>
     <module>bench</module>
     <module>checker</module>
+    <module>release</module>
   </modules>
 
   <properties>

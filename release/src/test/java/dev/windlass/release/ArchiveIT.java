@@ -1,0 +1,143 @@
+package dev.windlass.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Installs the archive outside the checkout, as the docs say, and uses it. */
+class ArchiveIT {
+    private static final String LINKS = "src,dst,time\n7,card:9,1000\ncard:9,3,61000\n20,21,62000\n";
+    private static final List<String> LABELS = List.of("account,label", "3,3", "7,3", "card:9,3", "20,20", "21,20");
+
+    @TempDir
+    private static Path directory;
+
+    private static Path home;
+
+    @BeforeAll
+    static void install() throws IOException {
+        home = Files.createDirectory(directory.resolve("opt with a space"));
+        run(new ProcessBuilder("tar", "-xzf", System.getProperty("windlass.archive"), "--strip-components=1")
+                .directory(home.toFile()));
+        Files.createSymbolicLink(directory.resolve("windlass"), home.resolve("bin/windlass"));
+        Files.writeString(directory.resolve("links.csv"), LINKS);
+    }
+
+    @Test
+    void runsTheMainJobOverAFile() throws IOException {
+        assertThat(run(windlass("components", "links.csv")).lines()).containsExactlyInAnyOrderElementsOf(LABELS);
+    }
+
+    @Test
+    void runsASecuredNodeFromTheExampleConfiguration() throws IOException, InterruptedException {
+        String address = "127.0.0.1:" + freePorts();
+        run(windlass("credentials", "--out=secrets", "--nodes=" + address));
+        String settings = Files.readString(home.resolve("deploy/node.conf"))
+                .replaceAll("(?m)^nodes = .*", "nodes = " + address)
+                .replace("10.0.0.1", "127.0.0.1")
+                .replace("/var/lib/windlass", "data")
+                .replace("/etc/windlass/credentials", "secrets/nodes/127.0.0.1");
+        Files.writeString(directory.resolve("node.conf"), settings);
+
+        Path log = directory.resolve("node.log");
+        Process node = windlass("node", "--config=node.conf", "--clock=manual")
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        try {
+            long start = System.nanoTime();
+            while (!Files.readString(log).contains("Epoch 1")) {
+                boolean late = System.nanoTime() - start > TimeUnit.MINUTES.toNanos(2);
+                assertThat(node.waitFor(50, TimeUnit.MILLISECONDS) || late)
+                        .as(Files.readString(log))
+                        .isFalse();
+            }
+            run(client(address, "ingest", "ingest", "links.csv"));
+
+            assertThat(run(client(address, "read", "labels")).lines()).containsExactlyInAnyOrderElementsOf(LABELS);
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void holdsTheBenchmarksAndTheChecker() throws IOException {
+        assertThat(run(windlass("bench", "--help"))).contains("manual");
+        assertThat(run(windlass("check", "--help"))).contains("verify");
+    }
+
+    @Test
+    void namesTheLicenceOfEveryLibrary() throws IOException {
+        List<String> notices = Files.readAllLines(home.resolve("licenses/THIRD-PARTY.txt"));
+        try (Stream<Path> jars = Files.list(home.resolve("lib"))) {
+            assertThat(jars.map(jar -> jar.getFileName().toString()).filter(jar -> !jar.startsWith("windlass-")))
+                    .isNotEmpty()
+                    .allSatisfy(jar ->
+                            assertThat(notices).anyMatch(line -> line.contains(":" + jar.split("-\\d", 2)[0] + ":")));
+        }
+        assertThat(home.resolve("licenses"))
+                .isDirectoryRecursivelyContaining("glob:**/bookkeeper-server-*/META-INF/NOTICE");
+    }
+
+    private static ProcessBuilder client(String address, String role, String... arguments) throws IOException {
+        ProcessBuilder command = windlass(arguments);
+        command.environment().put("WINDLASS_URL", "https://" + address);
+        command.environment().put("WINDLASS_CA", "secrets/ca.pem");
+        command.environment().put("WINDLASS_TOKEN", Files.readString(directory.resolve("secrets/" + role + ".token")));
+        return command;
+    }
+
+    private static ProcessBuilder windlass(String... arguments) {
+        List<String> words =
+                new ArrayList<>(List.of(directory.resolve("windlass").toString()));
+        words.addAll(List.of(arguments));
+        ProcessBuilder command = new ProcessBuilder(words).directory(directory.toFile());
+        command.environment()
+                .put("WINDLASS_JAVA_OPTS", "-Xms512m -Xmx512m -XX:+AlwaysPreTouch -XX:ActiveProcessorCount=2");
+        return command;
+    }
+
+    /** Waits for a successful end, and returns the standard output. */
+    private static String run(ProcessBuilder command) throws IOException {
+        Path out = Files.createTempFile(directory, "stdout", ".txt");
+        Path err = Files.createTempFile(directory, "stderr", ".txt");
+        Process process =
+                command.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+        try {
+            int status = process.onExit().orTimeout(5, TimeUnit.MINUTES).join().exitValue();
+            assertThat(status).as(Files.readString(err)).isZero();
+            return Files.readString(out);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    private static int freePorts() {
+        return new Random()
+                .ints(10_000, 19_000)
+                .filter(first -> IntStream.range(first, first + 10).allMatch(ArchiveIT::isFree))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}
