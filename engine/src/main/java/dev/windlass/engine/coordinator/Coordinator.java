@@ -72,12 +72,12 @@ final class Coordinator {
     private long retryAt = Long.MAX_VALUE;
 
     /** {@code claimedAt} is when the write began that made this node the coordinator. */
-    Coordinator(NodeContext node, Cell<Control> cell, int predecessor, long claimedAt) {
+    Coordinator(NodeContext node, Cell<Control> cell, int predecessor, long claimedAt, Patience patience) {
         this.node = node;
         this.fibers = node.fibers();
         this.cell = cell;
         this.wroteAt = claimedAt;
-        this.roster = new Roster(fibers, node.settings().nodes(), predecessor);
+        this.roster = new Roster(fibers, node.settings().nodes(), predecessor, patience);
         this.committer = new Committer(node, roster);
         this.herald =
                 new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
@@ -282,13 +282,14 @@ final class Coordinator {
             retryAt = Long.MAX_VALUE;
             membership.noteReplanned(before.plan(), after.plan());
             LOG.info(
-                    "Epoch {}: {} of {} nodes work on from window {}; down: {}; slow: {}",
+                    "Epoch {}: {} of {} nodes work on from window {}; down: {}; slow: {}; patience: {}",
                     after.plan().epoch(),
                     after.plan().members().size(),
                     node.settings().nodes(),
                     after.published() + 1,
                     roster.nodes().filter(roster::isDown).boxed().toList(),
-                    roster.nodes().filter(slowNodes::isSlow).boxed().toList());
+                    roster.nodes().filter(slowNodes::isSlow).boxed().toList(),
+                    roster.patience().factor());
         }
         if (after.published() > before.published()) {
             committedAt = fibers.now();
@@ -333,7 +334,9 @@ final class Coordinator {
                 herald.announce();
                 lastMajorityRound = roster.hearsMajorityOfVoters() ? roster.round() : lastMajorityRound;
             }
+            long sleptAt = fibers.now();
             fibers.sleep(herald.roundMillis());
+            roster.patience().noteAnswer(node.id(), (int) ((fibers.now() - sleptAt) / herald.roundMillis()));
         }
     }
 

@@ -31,6 +31,7 @@ public final class Election {
     private final NodeContext node;
     private final Fibers fibers;
     private final Shape shape;
+    private final Turnover turnover = new Turnover();
     private @Nullable Coordinator coordinator;
 
     private Election(NodeContext node) {
@@ -66,12 +67,16 @@ public final class Election {
             try {
                 int predecessor = cell.value().coordinator();
                 long claimedAt = fibers.now();
+                Patience patience = new Patience(
+                        node.settings().nodes(),
+                        patience(cell.value()),
+                        node.view().starvation().signs());
                 cell.update(control -> control.claimedBy(node.id()));
                 LOG.info(
                         "Node {} is the coordinator for term {}",
                         node.id(),
                         cell.value().term());
-                coordinator = new Coordinator(node, cell, predecessor, claimedAt);
+                coordinator = new Coordinator(node, cell, predecessor, claimedAt, patience);
                 String reason = coordinator.run();
                 LOG.warn("Node {} resigns as coordinator: {}", node.id(), reason);
             } catch (EngineException e) {
@@ -80,6 +85,11 @@ public final class Election {
             coordinator = null;
             fibers.sleep(TAKEOVER_MILLIS);
         }
+    }
+
+    /** Returns how many times longer than usual to wait for a silent coordinator. */
+    private int patience(Control control) {
+        return Math.max(node.view().starvation().patience(), turnover.factorAt(fibers.now(), control.term()));
     }
 
     /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
@@ -103,10 +113,11 @@ public final class Election {
                 }
                 looks = fibers.now() - askedAt > Coordinator.LEASE_MILLIS / 2 ? 0 : looks + 1;
                 long unchangedMillis = fibers.now() - unchangedSince - node.id() * WATCH_MILLIS;
+                long takeoverMillis = TAKEOVER_MILLIS * patience(cell.value());
                 boolean vacant = version == Metadata.ABSENT
                         ? unchangedMillis >= 0
-                        : unchangedMillis >= TAKEOVER_MILLIS
-                                && (looks >= MIN_LOOKS || unchangedMillis >= 4 * TAKEOVER_MILLIS);
+                        : unchangedMillis >= takeoverMillis
+                                && (looks >= MIN_LOOKS || unchangedMillis >= takeoverMillis + 3 * TAKEOVER_MILLIS);
                 if (vacant) {
                     return cell;
                 }

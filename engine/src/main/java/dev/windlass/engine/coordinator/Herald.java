@@ -72,6 +72,7 @@ final class Herald {
                 roster.hearsMajorityOfVoters()
                         ? new Directive.Authority(clusterTime(), node.fibers().now() - wroteAt.getAsLong())
                         : null,
+                roster.patience().describe(),
                 decided.progress(),
                 roster.nodes().filter(roster::isDown).toArray(),
                 plan,

@@ -137,7 +137,7 @@ final class Membership {
         while (true) {
             Map<Plan.Member, Integer> complaints = new LinkedHashMap<>();
             able.forEach((node, member) -> {
-                for (int accused : roster.live(node).orElseThrow().unreachable()) {
+                for (int accused : roster.unreachableFrom(node)) {
                     Plan.Member other = able.get(accused);
                     if (other != null) {
                         complaints.merge(member, 1, Integer::sum);
@@ -164,7 +164,8 @@ final class Membership {
                 .toList();
         if (plan.members().size() == 1
                 || troubled.size() != 1
-                || roster.troubledRounds(troubled.getFirst()) < STUCK_AFTER_ROUNDS
+                || roster.troubledRounds(troubled.getFirst())
+                        < STUCK_AFTER_ROUNDS * roster.patience().factor()
                 || fibers.now() < nextStuckAt) {
             return Optional.empty();
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Silence is counted in rounds of directives and not in time, so a pause of the coordinator condemns nobody.
  */
 final class Roster {
-    /** With rounds of 250 ms, a node is given up after 2 s. */
+    /** With rounds of 250 ms, a node is given up after 2 s, times the {@link Patience}. */
     static final int DOWN_AFTER_ROUNDS = 8;
 
     /** The previous coordinator has been silent for a whole lease already. */
@@ -26,10 +26,14 @@ final class Roster {
 
     private final Fibers fibers;
     private final Entry[] entries;
+    private final int predecessor;
+    private final Patience patience;
     private long round;
     private long lastFirstReportRound;
 
-    Roster(Fibers fibers, int nodes, int predecessor) {
+    Roster(Fibers fibers, int nodes, int predecessor, Patience patience) {
+        this.predecessor = predecessor;
+        this.patience = patience;
         this.fibers = fibers;
         this.entries = new Entry[nodes];
         Arrays.setAll(
@@ -44,7 +48,11 @@ final class Roster {
         Report last = entry.report;
         // Only a newer echo shows that directives get through, and not just reports.
         if (last == null || report.echo() > last.echo()) {
+            if (last == null ? node == predecessor : last.incarnation() == report.incarnation()) {
+                patience.noteAnswer(node, entry.silentRounds);
+            }
             entry.silentRounds = 0;
+            entry.down = false;
             entry.heardAt = fibers.now();
         } else if (report.incarnation() != last.incarnation() || report.sequence() <= last.sequence()) {
             return;
@@ -58,8 +66,13 @@ final class Roster {
 
     void startRound() {
         round++;
+        patience.startRound(
+                Arrays.stream(entries).filter(entry -> !entry.down).mapToInt(entry -> entry.silentRounds + 1));
         for (Entry entry : entries) {
             entry.silentRounds++;
+            entry.down |= entry.silentRounds > DOWN_AFTER_ROUNDS * patience.factor();
+            entry.complainingRounds =
+                    entry.report == null || entry.report.unreachable().length == 0 ? 0 : entry.complainingRounds + 1;
             entry.troubledRounds =
                     entry.report == null || entry.report.trouble().isEmpty() ? 0 : entry.troubledRounds + 1;
         }
@@ -79,7 +92,7 @@ final class Roster {
     }
 
     boolean isDown(int node) {
-        return entries[node].silentRounds > DOWN_AFTER_ROUNDS;
+        return entries[node].down;
     }
 
     /** Returns the last report of a node that is not down. */
@@ -119,6 +132,17 @@ final class Roster {
         return entries[node].heardAt;
     }
 
+    Patience patience() {
+        return patience;
+    }
+
+    /** Returns the nodes that a live node cannot reach, once it has tried for as long as patience asks. */
+    int[] unreachableFrom(int node) {
+        return entries[node].complainingRounds >= DOWN_AFTER_ROUNDS * (patience.factor() - 1)
+                ? live(node).orElseThrow().unreachable()
+                : new int[0];
+    }
+
     int troubledRounds(int node) {
         return entries[node].troubledRounds;
     }
@@ -152,6 +176,8 @@ final class Roster {
         long clockOffset;
         int silentRounds;
         int troubledRounds;
+        int complainingRounds;
+        boolean down;
 
         Entry(long heardAt, int silentRounds) {
             this.heardAt = heardAt;

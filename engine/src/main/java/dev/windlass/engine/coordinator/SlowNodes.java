@@ -23,34 +23,31 @@ final class SlowNodes {
     private static final int FORGET_AFTER_ROUNDS = 2_400;
 
     private final Roster roster;
-    private final boolean[] slow;
+    private final boolean[] wasSlow;
     private final int[] waitedRounds;
+    private long usualMillis = MIN_USUAL_MILLIS;
     private int recentDrops;
     private long lastDropRound;
 
     SlowNodes(Roster roster, int nodes) {
         this.roster = roster;
-        this.slow = new boolean[nodes];
+        this.wasSlow = new boolean[nodes];
         this.waitedRounds = new int[nodes];
     }
 
     /** Compares the nodes anew. {@code windowsWait} says that a window is being run, or is due and not published. */
     void startRound(boolean windowsWait) {
-        long[] millis = roster.nodes()
-                .mapToLong(node ->
-                        roster.live(node).map(Report::standardWorkMillis).orElse(0L))
-                .toArray();
         long[] sorted = roster.nodes()
-                .filter(node -> roster.live(node).isPresent())
-                .mapToLong(node -> millis[node])
+                .boxed()
+                .flatMap(node -> roster.live(node).stream())
+                .mapToLong(Report::standardWorkMillis)
                 .sorted()
                 .toArray();
         // The upper median, so that fewer than half of the nodes can be slow.
-        long usual = Math.max(MIN_USUAL_MILLIS, sorted.length == 0 ? 0 : sorted[sorted.length / 2]);
-        for (int node = 0; node < slow.length; node++) {
-            // A slow node must get well below the limit again, or one near it would come and go.
-            slow[node] = millis[node] > usual * (slow[node] ? SLOW_FACTOR / 2 : SLOW_FACTOR);
-            waitedRounds[node] = slow[node] && windowsWait ? waitedRounds[node] + 1 : 0;
+        usualMillis = Math.max(MIN_USUAL_MILLIS, sorted.length == 0 ? 0 : sorted[sorted.length / 2]);
+        for (int node = 0; node < wasSlow.length; node++) {
+            wasSlow[node] = isSlow(node);
+            waitedRounds[node] = wasSlow[node] && windowsWait ? waitedRounds[node] + 1 : 0;
         }
         if (roster.round() - lastDropRound > FORGET_AFTER_ROUNDS + roundsBeforeDrop()) {
             recentDrops = 0;
@@ -58,7 +55,11 @@ final class SlowNodes {
     }
 
     boolean isSlow(int node) {
-        return slow[node];
+        // A slow node must get well below the limit again, or one near it would come and go.
+        long limitMillis = usualMillis * (wasSlow[node] ? SLOW_FACTOR / 2 : SLOW_FACTOR);
+        return roster.live(node)
+                .map(report -> report.standardWorkMillis() > limitMillis)
+                .orElse(wasSlow[node]);
     }
 
     /** Tells whether windows have waited for so long, while a node was slow, that it should lose its work. */

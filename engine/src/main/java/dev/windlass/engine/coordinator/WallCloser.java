@@ -20,6 +20,11 @@ final class WallCloser {
     /** Covers the second for which clients are told to wait, and the retry itself. */
     private static final long RETRY_MILLIS = 2_000;
 
+    /** The least grace while a node is silent. It covers a client's time-out of 4 s there, and its retry elsewhere. */
+    private static final long STUCK_REQUEST_MILLIS = 5_000;
+
+    private static final long AVOIDED_AFTER_MILLIS = 60_000;
+
     /** How long ingest may be up while a due window is kept open. */
     private static final long MAX_HOLD_MILLIS = 60_000;
 
@@ -35,6 +40,7 @@ final class WallCloser {
     private final Outages outages = new Outages();
     private long lastLookAt;
     private long retriedBy;
+    private long stuckRequestsUntil;
     private long heldMillis;
     private boolean catchingUp;
     private boolean started;
@@ -92,9 +98,14 @@ final class WallCloser {
                 .mapToLong(member -> roster.heardAt(member.node()))
                 .reduce(lastLookAt, Math::min);
         lastLookAt = now;
-        if (now - lastSignOfLife > SILENCE_MILLIS || !plan.members().stream().allMatch(roster::isLive)) {
+        if (roster.nodes().anyMatch(this::mayHoldRequests)) {
+            stuckRequestsUntil = now + STUCK_REQUEST_MILLIS;
+        }
+        boolean allLive = plan.members().stream().allMatch(roster::isLive);
+        if (now - lastSignOfLife > SILENCE_MILLIS || !allLive) {
             noteOutage(lastSignOfLife);
-            return false;
+            // In a starved cluster some member is nearly always silent, and the limit on holding must still run out.
+            return allLive && roster.patience().factor() > 1;
         }
         if (!roster.all(plan, report -> report.input().accepting())) {
             // Partitions are moving. Their requests wait in the gateways, which report it if a client has to retry.
@@ -110,6 +121,12 @@ final class WallCloser {
         return true;
     }
 
+    /** Clients go on calling a node that has fallen silent, member or not, until they have learnt to avoid it. */
+    private boolean mayHoldRequests(int node) {
+        long silentMillis = fibers.now() - roster.heardAt(node);
+        return silentMillis > SILENCE_MILLIS && silentMillis < AVOIDED_AFTER_MILLIS;
+    }
+
     private void noteOutage(long from) {
         outages.add(from, fibers.now());
         retriedBy = fibers.now() + RETRY_MILLIS;
@@ -121,8 +138,8 @@ final class WallCloser {
         if (now < retriedBy) {
             return Long.MIN_VALUE;
         }
-        long graceServedBelow = settings.windowOf(
-                clusterTime - (now - outages.upSince(now, settings.grace().toMillis())));
+        long graceMillis = Math.max(settings.grace().toMillis(), now < stuckRequestsUntil ? STUCK_REQUEST_MILLIS : 0);
+        long graceServedBelow = settings.windowOf(clusterTime - (now - outages.upSince(now, graceMillis)));
         return catchingUp ? Math.min(graceServedBelow, firstStreaming(plan)) : graceServedBelow;
     }
 

@@ -22,6 +22,7 @@ public final class ClusterView {
     private int coordinator = NO_COORDINATOR;
     private long term;
     private long sequence;
+    private Directive.Starvation starvation = Directive.Starvation.NONE;
     private long contactUntil = Long.MIN_VALUE;
     private long clusterTimeOffset;
 
@@ -40,6 +41,7 @@ public final class ClusterView {
         coordinator = sender;
         term = directive.term();
         sequence = directive.sequence();
+        starvation = directive.starvation();
         Directive.Authority authority = directive.authority();
         if (authority != null) {
             contactUntil = fibers.now() - authority.ageMillis() + CONTACT_MILLIS;
@@ -75,6 +77,10 @@ public final class ClusterView {
 
     public long sequence() {
         return sequence;
+    }
+
+    public Directive.Starvation starvation() {
+        return starvation;
     }
 
     public int coordinator() {

@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.wire.Message;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ public record Directive(
         long term,
         long sequence,
         @Nullable Authority authority,
+        Starvation starvation,
         Progress progress,
         int[] downNodes,
         @Nullable Plan plan,
@@ -24,4 +26,17 @@ public record Directive(
         implements Message {
     /** What lets a node serve clients. {@code ageMillis} is how long ago the coordinator last proved its office. */
     public record Authority(long clusterTime, long ageMillis) {}
+
+    /**
+     * What a voter, and the next coordinator, must know about a lack of CPU in the cluster.
+     *
+     * @param patience how many times longer than usual to wait for a node
+     * @param signs the recent silences, as long as they are too few to have raised the patience
+     */
+    public record Starvation(int patience, List<Silence> signs) {
+        public static final Starvation NONE = new Starvation(1, List.of());
+    }
+
+    /** A node was silent for so many rounds, until {@code ageRounds} ago. */
+    public record Silence(int node, int rounds, int ageRounds) {}
 }

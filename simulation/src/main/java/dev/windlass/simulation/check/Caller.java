@@ -21,6 +21,7 @@ final class Caller {
 
     private final Cluster cluster;
     private final World world;
+    private boolean retriesAtRandom;
     private String lastRefusal = "none";
 
     Caller(Cluster cluster) {
@@ -56,11 +57,17 @@ final class Caller {
                 || refusal.reason() == EngineException.Reason.OVERLOADED;
     }
 
+    void retryAtRandom() {
+        retriesAtRandom = true;
+    }
+
     /** Tries the nodes in turn, from a random one, until one answers. */
     <T> T insist(IntFunction<Optional<T>> attempt) {
         for (int node = cluster.anyNode();
                 ;
-                node = (node + 1) % cluster.settings().nodes()) {
+                node = retriesAtRandom
+                        ? cluster.anyNode()
+                        : (node + 1) % cluster.settings().nodes()) {
             Optional<T> answer = attempt.apply(node);
             if (answer.isPresent()) {
                 return answer.get();

@@ -29,6 +29,11 @@ public final class Clients {
         this.reader = new Reader(cluster, caller, watermark, audit);
     }
 
+    /** Has a call that gets no answer go on to a random node, perhaps the same, instead of the next. */
+    public void retryAtRandom() {
+        caller.retryAtRandom();
+    }
+
     public Writer writer() {
         return writer;
     }

@@ -70,7 +70,7 @@ final class SimScheduler implements Scheduler {
     public CompletableFuture<Void> compute(Runnable work) {
         CompletableFuture<Void> done = new CompletableFuture<>();
         if (meter.admits(Operation.COMPUTE, process)) {
-            process.after(computeMicros(), () -> {
+            process.after(computeMicros() * process.machine().jobSlowdown(), () -> {
                 try {
                     work.run();
                     process.after(computeMicros(), () -> done.complete(null));

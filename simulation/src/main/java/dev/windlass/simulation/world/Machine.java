@@ -10,6 +10,7 @@ public final class Machine {
     private NodeProcess process;
     private long clockErrorMillis;
     private int slowdown = 1;
+    private int jobSlowdown = 1;
     private boolean diskFull;
 
     /** Creates a machine on which nothing runs yet. */
@@ -47,6 +48,15 @@ public final class Machine {
     /** Returns how long this machine takes for what a healthy one does in the given time. */
     public long slowed(long micros) {
         return micros * slowdown;
+    }
+
+    public int jobSlowdown() {
+        return jobSlowdown;
+    }
+
+    /** Makes the job's own steps take longer here, as a heavy partition would, and nothing else. */
+    public void setJobSlowdown(int factor) {
+        jobSlowdown = factor;
     }
 
     public void setSlowdown(int factor) {

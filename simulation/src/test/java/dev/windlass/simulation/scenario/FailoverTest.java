@@ -23,16 +23,32 @@ class FailoverTest {
     private long worstLagMillis;
 
     @ParameterizedTest
-    @CsvSource({"5,true", "5,false", "9,true", "9,false"})
-    void withANodeKilledOrPausedInEveryWindowNoRecordIsLateAndNoWaitExceeds15Seconds(int nodes, boolean kill) {
+    @CsvSource(textBlock = """
+            5, true,  5, false
+            5, false, 5, false
+            9, true,  5, false
+            9, false, 5, false
+            5, true,  1, false
+            5, false, 1, false
+            9, true,  1, false
+            9, false, 1, false
+            5, true,  1, true
+            5, false, 1, true
+            9, true,  1, true
+            9, false, 1, true
+            """)
+    void withANodeKilledOrPausedInEveryWindowNoRecordIsLateAndNoWaitExceeds15Seconds(
+            int nodes, boolean kill, int graceSeconds, boolean retryAtRandom) {
         Scenario s = new Scenario(nodes);
         s.nodes = nodes;
         s.partitions = 2 * nodes;
         s.clock = ClockMode.WALL;
         s.windowMillis = WINDOW_MILLIS;
-        // A request that is stuck in a paused node is sent again only when its client gives up, after 3 s.
-        s.grace = Duration.ofSeconds(5);
+        s.grace = Duration.ofSeconds(graceSeconds);
         s.run(() -> {
+            if (retryAtRandom) {
+                s.clients.retryAtRandom();
+            }
             EngineSettings settings = s.cluster.settings();
             long first = settings.windowOf(s.clients.watermark().now());
             List<CompletableFuture<Void>> threads = new ArrayList<>();

@@ -1,0 +1,88 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.simulation.world.Machine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A slow machine loses its work, but only if it alone is slow and windows wait. */
+class SlowNodeTest {
+    private static final int SLOWDOWN = 500;
+    private static final int WINDOWS = 10;
+
+    private final Scenario s = new Scenario(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowNodeIsDroppedStaysOutAndReturnsOnceItIsFast(boolean isCoordinator) {
+        s.run(() -> {
+            int node = (s.clients.status().coordinator() + (isCoordinator ? 0 : 1)) % s.nodes;
+            machine(node).setSlowdown(SLOWDOWN);
+            publishWindows();
+            s.world.sleep(20_000);
+            long epoch = s.clients.status().epoch();
+            s.world.sleep(120_000);
+
+            ClusterStatus status = s.clients.status();
+            assertThat(status.epoch()).isEqualTo(epoch);
+            assertThat(status.coordinator()).isNotEqualTo(node);
+            assertThat(status.nodes().get(node).state()).isEqualTo(ClusterStatus.NodeState.EXCLUDED);
+            assertThat(status.nodes().get(node).detail()).contains("slower");
+
+            machine(node).setSlowdown(1);
+            s.clients.awaitHealth();
+            s.clients.verify(WINDOWS);
+        });
+    }
+
+    @Test
+    void aSlowNodeIsKeptWhileNoWindowWaits() {
+        assertPlanOutlasts(() -> {
+            machine(4).setSlowdown(SLOWDOWN);
+            s.world.sleep(120_000);
+        });
+    }
+
+    @Test
+    void noNodeIsDroppedWhenAllAreSlow() {
+        assertPlanOutlasts(() -> {
+            s.cluster.nodes().forEach(node -> machine(node).setSlowdown(100));
+            publishWindows();
+        });
+    }
+
+    @Test
+    void aNodeIsKeptWhenOnlyItsShareOfTheJobIsHeavy() {
+        assertPlanOutlasts(() -> {
+            machine(4).setJobSlowdown(4 * SLOWDOWN);
+            long start = s.world.millis();
+            publishWindows();
+            assertThat(s.world.millis() - start).isGreaterThan(30_000);
+        });
+    }
+
+    private void assertPlanOutlasts(Runnable script) {
+        s.run(() -> {
+            long epoch = s.clients.status().epoch();
+            script.run();
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch);
+        });
+    }
+
+    private void publishWindows() {
+        for (int window = 0; window < WINDOWS; window++) {
+            s.submit(window, 20);
+            s.close(window);
+        }
+        for (int window = 0; window < WINDOWS; window++) {
+            s.clients.publish(window);
+        }
+    }
+
+    private Machine machine(int node) {
+        return s.cluster.site().topology().machine(node);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.simulation.world.NodeProcess;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster whose nodes all lack CPU is slow but stable, and one without that lack notices a failure at once. */
+class StarvationTest {
+    private static final int LEARNING_MILLIS = 20_000;
+    private static final int STARVED_MILLIS = 180_000;
+    private static final int FORGETTING_MILLIS = 70_000;
+    private static final long NOTICE_MILLIS = 2_600;
+
+    private boolean starved = true;
+
+    @ParameterizedTest
+    @CsvSource({"5,MANUAL", "5,WALL", "20,MANUAL", "20,WALL"})
+    void withEveryNodePausedAgainAndAgainThePlanStaysAndWindowsArePublished(int nodes, ClockMode clock) {
+        Scenario s = new Scenario(nodes);
+        s.nodes = nodes;
+        s.partitions = nodes;
+        s.clock = clock;
+        s.run(() -> {
+            s.cluster.nodes().forEach(node -> s.world.start(() -> starve(s, s.cluster.process(node))));
+            s.world.start(() -> sendWindows(s));
+            s.world.sleep(LEARNING_MILLIS);
+            ClusterStatus before = statusOfCoordinator(s);
+            s.world.sleep(STARVED_MILLIS);
+            ClusterStatus after = statusOfCoordinator(s);
+            starved = false;
+
+            // A node that was dropped while the coordinator was learning is still to be let in again.
+            assertThat(after.epoch() - before.epoch()).isLessThanOrEqualTo(2);
+            assertThat(after.published()).isNotNull().isNotEqualTo(before.published());
+            s.world.sleep(FORGETTING_MILLIS);
+            assertPauseIsNoticed(s, (after.coordinator() + 1) % nodes, 8_000);
+            s.clients.verify(2);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 8_000})
+    void nodesThatArePausedOneAtATimeAreEachNoticedAtOnce(int pauseMillis) {
+        Scenario s = new Scenario(1);
+        s.run(() -> {
+            for (int turn = 0; turn < 12; turn++) {
+                assertPauseIsNoticed(s, (s.clients.status().coordinator() + 1 + turn % 4) % s.nodes, pauseMillis);
+                s.world.sleep(10_000 - pauseMillis);
+            }
+        });
+    }
+
+    /** Pauses a node for 2 to 4 s, about every 13 s. */
+    private void starve(Scenario s, NodeProcess process) {
+        s.world.sleep(s.world.random().nextInt(20_000));
+        while (starved) {
+            process.pause();
+            s.world.sleep(s.world.random().nextInt(2_000, 4_000));
+            process.resume();
+            s.world.sleep(s.world.random().nextInt(20_000));
+        }
+    }
+
+    private void sendWindows(Scenario s) {
+        for (long window = 0; starved; window++) {
+            if (s.clock == ClockMode.MANUAL) {
+                s.submit(window, 5);
+                s.close(window);
+            } else {
+                s.clients.writer().submitAt(s.clients.watermark().now());
+            }
+            s.world.sleep(5_000);
+        }
+    }
+
+    private static ClusterStatus statusOfCoordinator(Scenario s) {
+        ClusterStatus status = s.clients.status();
+        while (status.coordinator() == null) {
+            s.world.sleep(100);
+            status = s.clients.status();
+        }
+        return status;
+    }
+
+    private static void assertPauseIsNoticed(Scenario s, int node, int pauseMillis) {
+        int coordinator = s.clients.status().coordinator();
+        s.cluster.process(node).pause();
+        s.world.after(pauseMillis * 1_000L, s.cluster.process(node)::resume);
+        s.world.sleep(NOTICE_MILLIS);
+        assertThat(s.clients
+                        .reader()
+                        .status(coordinator)
+                        .orElseThrow()
+                        .nodes()
+                        .get(node)
+                        .state())
+                .isEqualTo(ClusterStatus.NodeState.DOWN);
+        s.world.sleep(pauseMillis - NOTICE_MILLIS);
+    }
+}
