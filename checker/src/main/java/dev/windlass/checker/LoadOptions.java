@@ -51,6 +51,9 @@ final class LoadOptions {
             description = "Reads not to make, of: ${COMPLETION-CANDIDATES}.")
     Set<ReadKind> skippedReads = EnumSet.noneOf(ReadKind.class);
 
+    @Option(names = "--skip-deny-list", description = "Leaves the deny-list alone.")
+    boolean skipDenyList;
+
     void validate() {
         if (linksPerSecond < 1 || linksPerSecond > 2_000_000) {
             throw new IllegalArgumentException("--rate must be from 1 to 2000000");

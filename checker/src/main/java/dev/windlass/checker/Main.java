@@ -123,7 +123,10 @@ public final class Main {
                         command.commandLine().getErr(),
                         load.patience);
                 new Recorder(nodes, run, history::add, load.patience)
-                        .record(load.linksPerSecond, () -> scenario.run(faults, run.traffic(), load.duration));
+                        .record(
+                                load.linksPerSecond,
+                                !load.skipDenyList,
+                                () -> scenario.run(faults, run.traffic(), load.duration));
             }
         }
         return limits.verify(file, LOCAL_CLOCK_ERROR);
@@ -153,10 +156,11 @@ public final class Main {
         Run run = load.run(urls);
         try (var history = new HistoryFile(file, run);
                 var nodes = new Nodes(urls, load.timeout, Login.fromEnvironment(), history::add)) {
-            new Recorder(nodes, run, history::add, load.patience).record(load.linksPerSecond, () -> {
-                command.commandLine().getErr().println("The load has begun.");
-                Thread.sleep(load.duration);
-            });
+            new Recorder(nodes, run, history::add, load.patience)
+                    .record(load.linksPerSecond, !load.skipDenyList, () -> {
+                        command.commandLine().getErr().println("The load has begun.");
+                        Thread.sleep(load.duration);
+                    });
         }
         return limits.verify(file, null);
     }

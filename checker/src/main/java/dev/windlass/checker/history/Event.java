@@ -27,6 +27,18 @@ public sealed interface Event {
     /** The manual clock is about to be moved, or, if {@code confirmed}, has been. */
     record Watermark(long timeMs, long atUs, boolean confirmed) implements Event {}
 
+    /** A group of accounts has reached a stage on its way through the deny-list. No group goes that way twice. */
+    record Denial(int group, DenialStage stage, long atUs) implements Event {}
+
+    enum DenialStage {
+        ADDING,
+        /** A try got no answer, so it may yet take effect at any time. */
+        ADDING_AGAIN,
+        ADDED,
+        REMOVING,
+        REMOVED
+    }
+
     /**
      * A read was answered.
      *

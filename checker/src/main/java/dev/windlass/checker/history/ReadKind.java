@@ -10,11 +10,14 @@ public enum ReadKind {
     MEMBERS,
     TOP,
     PATH,
+    HISTORY,
     MERGES,
-    EVENTS;
+    BUSIEST,
+    EVENTS,
+    WATCH;
 
     /** Whether the recorder makes this read of every window, and not only of a sample. */
     public boolean coversEveryWindow() {
-        return this == WINDOW || this == LINKS || this == MERGES || this == EVENTS;
+        return this == WINDOW || this == LINKS || this == MERGES || this == EVENTS || this == WATCH;
     }
 }

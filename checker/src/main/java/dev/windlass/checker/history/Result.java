@@ -33,6 +33,22 @@ public sealed interface Result {
     record Path(
             int from, int to, boolean connected, @Nullable List<Hop> links) implements Result {}
 
+    /** How an account's ring came to be, newest merge first. */
+    record RingHistory(
+            int account, int label, long size, @Nullable Long formedWindow, List<Joined> merges, boolean more)
+            implements Result {}
+
+    record Joined(long window, int label, long size, Hop link) {}
+
+    record Busiest(int limit, long links, List<Counted> accounts) implements Result {}
+
+    record Counted(int account, long links) {}
+
+    /** What the watchlist's stream said of one window. It is empty for a window that the stream passed over. */
+    record Changes(List<Change> changes) implements Result {}
+
+    record Change(int account, int label, long size, int previousLabel, long previousSize) {}
+
     record Hop(int src, int dst, long timeMs, String kind) {
         public long hash() {
             return Digest.link(src, dst, timeMs, kind);

@@ -19,8 +19,15 @@ import tools.jackson.databind.JsonNode;
 /** The clients that read. Each node has its own, so that a node which hangs holds up no reader of another. */
 final class Readers {
     private static final Set<ReadKind> QUICK = EnumSet.of(
-            ReadKind.WINDOW, ReadKind.ACCOUNT, ReadKind.LOOKUP, ReadKind.MEMBERS, ReadKind.TOP, ReadKind.PATH);
-    private static final Set<ReadKind> EXPORTS = EnumSet.of(ReadKind.LABELS, ReadKind.LINKS, ReadKind.MERGES);
+            ReadKind.WINDOW,
+            ReadKind.ACCOUNT,
+            ReadKind.LOOKUP,
+            ReadKind.MEMBERS,
+            ReadKind.TOP,
+            ReadKind.PATH,
+            ReadKind.HISTORY);
+    private static final Set<ReadKind> EXPORTS =
+            EnumSet.of(ReadKind.LABELS, ReadKind.LINKS, ReadKind.MERGES, ReadKind.BUSIEST);
 
     /** Windows read side by side, so that reading every one keeps up with the writers. */
     private static final int AUDIT_LANES = 4;
@@ -135,11 +142,16 @@ final class Readers {
     }
 
     private void audit(Tasks tasks, ReadKind kind) {
-        if (kind == ReadKind.EVENTS) {
+        if (kind == ReadKind.EVENTS || kind == ReadKind.WATCH) {
             Reads reads = newReads();
+            var lists = new Lists(nodes, history);
             var announced = new AtomicLong(firstWindow);
             nextUnread.add(() -> announced.get() + 1);
-            tasks.repeat(20, () -> reads.followEvents(nodes.any(), announced));
+            tasks.repeat(
+                    20,
+                    kind == ReadKind.EVENTS
+                            ? () -> reads.followEvents(nodes.any(), announced)
+                            : () -> lists.watch(nodes.any(), announced));
             return;
         }
         for (int lane = 1; lane <= AUDIT_LANES; lane++) {

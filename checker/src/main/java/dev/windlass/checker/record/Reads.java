@@ -10,9 +10,7 @@ import dev.windlass.checker.record.Nodes.Request;
 import dev.windlass.checker.traffic.Accounts;
 import dev.windlass.checker.traffic.Traffic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +23,6 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Makes each kind of read, about accounts of its own choice, and records the answer. One client uses one instance. */
 final class Reads {
@@ -64,7 +61,9 @@ final class Reads {
             case MEMBERS -> members(at);
             case TOP -> top(at);
             case PATH -> path(at);
-            case EVENTS -> throw new IllegalArgumentException("events are followed, not read");
+            case HISTORY -> ringHistory(at);
+            case BUSIEST -> busiest(windowPath);
+            case EVENTS, WATCH -> throw new IllegalArgumentException("events are followed, not read");
         };
         var read = nodes.ask(node, question.request(), reply -> {
             Answer answer = answer(question, reply);
@@ -76,23 +75,12 @@ final class Reads {
 
     /** Follows the events after window {@code last}, moving it along, until the stream breaks. */
     void followEvents(int node, AtomicLong last) throws InterruptedException {
-        Request request = Request.get("/v1/events").with("Last-Event-ID", last.toString());
-        var _ = nodes.ask(node, request.patiently(), reply -> {
-            var lines = new BufferedReader(new InputStreamReader(reply.content(), UTF_8));
-            String data = "";
-            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                if (line.startsWith("data:")) {
-                    data += line.substring("data:".length());
-                } else if (line.isEmpty() && !data.isEmpty()) {
-                    JsonNode event = JsonMapper.shared().readTree(data);
-                    long named = Replies.number(event, "window");
-                    history.accept(new Event.Read(
-                            ReadKind.EVENTS, reply.call(), last.get() + 1, named, Replies.summary(event)));
-                    last.set(named);
-                    data = "";
-                }
+        EventStreams.follow(nodes, node, "/v1/events", last.get(), (call, id, event) -> {
+            if (event != null) {
+                Reply.require(Replies.number(event, "window") == id, "event " + id + " is of another window");
+                history.accept(new Event.Read(ReadKind.EVENTS, call, last.get() + 1, id, Replies.summary(event)));
+                last.set(id);
             }
-            return true;
         });
     }
 
@@ -161,6 +149,18 @@ final class Reads {
         int to = random.nextBoolean() ? from ^ random.nextInt(1, Traffic.RING) : anyAccount();
         Request request = Request.get("/v1/path?from=" + escapedId(from) + "&to=" + escapedId(to) + "&" + at);
         return json(request, json -> Replies.path(from, to, json), from, to);
+    }
+
+    private Question ringHistory(String at) {
+        int account = anyAccount();
+        String path = "/v1/components/" + escapedId(account) + "/history?limit=" + random.nextInt(1, 40) + "&" + at;
+        return json(Request.get(path), json -> Replies.ringHistory(account, json), account);
+    }
+
+    private Question busiest(String windowPath) {
+        int limit = random.nextInt(1, 30);
+        return json(
+                Request.get(windowPath + "/busiest?limit=" + limit).patiently(), json -> Replies.busiest(limit, json));
     }
 
     /** Later pages come from other nodes and name no window of their own unless the first did: the cursor must. */

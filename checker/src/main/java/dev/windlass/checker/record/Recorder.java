@@ -1,13 +1,13 @@
 package dev.windlass.checker.record;
 
 import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Run;
 import dev.windlass.checker.record.Nodes.Request;
 import dev.windlass.checker.traffic.Traffic;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -34,19 +34,26 @@ public final class Recorder {
         this.patience = patience;
     }
 
-    public void record(int linksPerSecond, Ordeal ordeal) throws IOException, InterruptedException {
+    public void record(int linksPerSecond, boolean denies, Ordeal ordeal) throws IOException, InterruptedException {
         try (var tasks = new Tasks()) {
             var writers = new Writers(nodes, traffic, history);
             if (run.clock() == Run.Clock.MANUAL) {
                 tasks.start(() -> driveWatermark(writers));
             }
             long firstWindow = awaitEmptyWindow(tasks);
+            var lists = new Lists(nodes, history);
+            if (run.reads().contains(ReadKind.WATCH) && !tasks.finishes(patience, lists::createWatchlist)) {
+                throw new IOException("no node took the watchlist");
+            }
             history.accept(new Event.Began(Clock.nowUs(), firstWindow));
             var readers = new Readers(nodes, run, history, writers::population, firstWindow);
             // Requests cost more than links do, so a low rate also makes fewer of them.
             int batchesPerSecond = Math.clamp(linksPerSecond / 100, 10, 50);
             writers.start(tasks, linksPerSecond, batchesPerSecond);
             readers.start(tasks, 2500 / batchesPerSecond);
+            if (denies) {
+                tasks.start(lists::denyInTurn);
+            }
 
             ordeal.run();
 
@@ -57,15 +64,8 @@ public final class Recorder {
                 stalled("the queued batches got no verdict");
             } else if (!Clock.await(lastWindowLimit, () -> readers.haveAudited(lastWindow))) {
                 stalled("the windows up to " + lastWindow + " could not all be read");
-            } else {
-                var done = new AtomicBoolean();
-                tasks.start(() -> {
-                    readers.reread(lastWindow);
-                    done.set(true);
-                });
-                if (!Clock.await(patience.multipliedBy(2), done::get)) {
-                    stalled("the past could not be read again");
-                }
+            } else if (!tasks.finishes(patience.multipliedBy(2), () -> readers.reread(lastWindow))) {
+                stalled("the past could not be read again");
             }
             history.accept(new Event.Ended(Clock.nowUs(), lastWindow));
         }

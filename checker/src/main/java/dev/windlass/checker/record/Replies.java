@@ -60,6 +60,43 @@ final class Replies {
                 links.isNull() ? null : links.valueStream().map(Replies::hop).toList());
     }
 
+    static Result ringHistory(int account, JsonNode json) {
+        return new Result.RingHistory(
+                account,
+                account(json.required("label")),
+                number(json, "size"),
+                json.required("formed_window").isNull() ? null : number(json, "formed_window"),
+                json.required("merges").valueStream().map(Replies::joined).toList(),
+                json.required("more").booleanValue());
+    }
+
+    private static Result.Joined joined(JsonNode json) {
+        return new Result.Joined(
+                number(json, "window"),
+                account(json.required("label")),
+                number(json, "size"),
+                hop(json.required("link")));
+    }
+
+    static Result busiest(int limit, JsonNode json) {
+        var accounts = json.required("accounts")
+                .valueStream()
+                .map(row -> new Result.Counted(account(row.required("account")), number(row, "links")));
+        return new Result.Busiest(limit, number(json, "links"), accounts.toList());
+    }
+
+    static List<Result.Change> changes(JsonNode json) {
+        return json.required("changes")
+                .valueStream()
+                .map(row -> new Result.Change(
+                        account(row.required("account")),
+                        account(row.required("label")),
+                        number(row, "size"),
+                        account(row.required("previous_label")),
+                        number(row, "previous_size")))
+                .toList();
+    }
+
     private static Result.Hop hop(JsonNode json) {
         return new Result.Hop(
                 account(json.required("src")),

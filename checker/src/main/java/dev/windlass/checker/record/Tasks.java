@@ -1,7 +1,9 @@
 package dev.windlass.checker.record;
 
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Background clients that run until closed. If one of them failed, so does closing: its history has holes. */
@@ -23,6 +25,16 @@ final class Tasks implements AutoCloseable {
                 failure.compareAndSet(null, e);
             }
         });
+    }
+
+    /** Starts a task, and returns whether it ended within the limit. */
+    boolean finishes(Duration limit, Task task) throws InterruptedException {
+        var done = new AtomicBoolean();
+        start(() -> {
+            task.run();
+            done.set(true);
+        });
+        return Clock.await(limit, done::get);
     }
 
     void repeat(long pauseMs, Task task) {

@@ -23,8 +23,9 @@ final class ContentChecks {
     private final History history;
     private final Violations violations;
     private final Components truth = new Components();
+    private final AnalystChecks analyst;
 
-    /** Links that some path cited and that the replay has not yet come to. */
+    /** Links that some path or history cited and that the replay has not yet come to. */
     private final LongSet citedLinks = new LongOpenHashSet();
 
     private long linkCount;
@@ -33,6 +34,7 @@ final class ContentChecks {
     ContentChecks(History history, Violations violations) {
         this.history = history;
         this.violations = violations;
+        this.analyst = new AnalystChecks(history.run().traffic(), truth, violations);
     }
 
     /** Returns the windows of the reads that were compared, by kind. */
@@ -47,13 +49,16 @@ final class ContentChecks {
             }
             if (read.result() instanceof Result.Path path && path.links() != null) {
                 path.links().forEach(hop -> citedLinks.add(hop.hash()));
+            } else if (read.result() instanceof Result.RingHistory ring) {
+                ring.merges().forEach(merge -> citedLinks.add(merge.link().hash()));
+                analyst.noteClaims(read, ring);
             }
         }
         var compared = new EnumMap<ReadKind, List<Long>>(ReadKind.class);
         readsByWindow.headMap(ledger.firstDoubtfulWindow()).forEach((window, reads) -> {
             replay(ledger, window);
             for (Event.Read read : reads) {
-                check(read, window);
+                check(read, window, ledger);
                 compared.computeIfAbsent(read.kind(), _ -> new ArrayList<>()).add(window);
             }
         });
@@ -61,6 +66,7 @@ final class ContentChecks {
     }
 
     private void replay(Ledger ledger, long window) {
+        analyst.beforeWindow(window);
         truth.beginWindow();
         linkCount = 0;
         linkHashes = 0;
@@ -73,7 +79,7 @@ final class ContentChecks {
         });
     }
 
-    private void check(Event.Read read, long window) {
+    private void check(Event.Read read, long window, Ledger ledger) {
         switch (read.result()) {
             case Result.Summary summary -> checkSummary(read, window, summary);
             case Result.Labelled rows -> checkRows(read, rows);
@@ -81,6 +87,16 @@ final class ContentChecks {
             case Result.Members members -> checkMembers(read, members);
             case Result.Top top -> checkTop(read, top);
             case Result.Path path -> checkPath(read, path);
+            case Result.RingHistory ring -> {
+                checkLabel(read, ring.account(), ring.label(), ring.size());
+                ring.merges().forEach(merge -> checkAccepted(read, merge.link()));
+                analyst.checkHistory(read, window, ring);
+            }
+            case Result.Busiest busiest -> {
+                expect(Promise.EXACT_LINKS, read, "links", busiest.links(), linkCount);
+                analyst.checkBusiest(read, window, busiest, ledger);
+            }
+            case Result.Changes(List<Result.Change> changes) -> analyst.checkChanges(read, changes);
             case Result.Unseen(int[] accounts) ->
                 expect(read, "seen", false, Arrays.stream(accounts).allMatch(truth::isSeen));
             case Result.NotPublished _, Result.Gone _ ->
@@ -171,12 +187,16 @@ final class ContentChecks {
         }
         int at = path.from();
         for (Result.Hop hop : hops) {
-            if (citedLinks.contains(hop.hash())) {
-                violations.add(Promise.EXACT_LINKS, hop + " was not accepted by then: " + OrderChecks.describe(read));
-            }
+            checkAccepted(read, hop);
             at = hop.src() == at ? hop.dst() : hop.dst() == at ? hop.src() : Accounts.NONE;
         }
         expect(read, "the path's end", Accounts.describe(at), Accounts.describe(connected ? path.to() : path.from()));
+    }
+
+    private void checkAccepted(Event.Read read, Result.Hop link) {
+        if (citedLinks.contains(link.hash())) {
+            violations.add(Promise.EXACT_LINKS, link + " was not accepted by then: " + OrderChecks.describe(read));
+        }
     }
 
     private <T> void expect(Event.Read read, String what, T got, T right) {

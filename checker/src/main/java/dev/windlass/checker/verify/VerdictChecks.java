@@ -4,6 +4,7 @@ import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
 import dev.windlass.checker.traffic.Batch;
 import dev.windlass.checker.traffic.Links;
+import dev.windlass.checker.traffic.Listed;
 import dev.windlass.checker.traffic.Traffic;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,11 +12,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Checks each batch's verdicts, against each other and against its links, and enters the accepted links in a ledger. */
 final class VerdictChecks {
     static final String ACCEPTED = "accepted";
+    static final String DENIED = "denied";
 
     /** What was checked: links by verdict, and some of them by circumstance. */
     static final class Tally {
@@ -30,6 +33,7 @@ final class VerdictChecks {
     private final Traffic traffic;
     private final Timeline timeline;
     private final Outages outages;
+    private final Denials denials;
     private final Violations violations;
     private final Tally tally = new Tally();
 
@@ -38,6 +42,7 @@ final class VerdictChecks {
         this.traffic = history.run().traffic();
         this.timeline = timeline;
         this.outages = outages;
+        this.denials = new Denials(history);
         this.violations = violations;
     }
 
@@ -93,15 +98,19 @@ final class VerdictChecks {
         long greatestHorizon = timeline.greatestHorizon(answeredUs);
         boolean inOutage = outages.contain(madeUs);
 
+        Set<Integer> surelyDenied = denials.surely(madeUs, answeredUs);
+        Set<Integer> possiblyDenied = denials.possibly(madeUs, answeredUs);
         String[] verdicts = verdictOfEachLink(batch, answer);
         var accepted = new BitSet();
         for (int i = 0; i < verdicts.length; i++) {
             long window = traffic.window(links.timeMs()[i]);
             boolean valid = links.flaw()[i] == Links.Flaw.NONE;
+            boolean allowed = !namesAny(links, i, surelyDenied);
             boolean justified = switch (verdicts[i]) {
-                case ACCEPTED -> valid && window > surelyClosed && window <= greatestHorizon;
-                case "late" -> window <= possiblyClosed;
-                case "future" -> window > leastHorizon;
+                case ACCEPTED -> valid && allowed && window > surelyClosed && window <= greatestHorizon;
+                case "late" -> allowed && window <= possiblyClosed;
+                case "future" -> allowed && window > leastHorizon;
+                case DENIED -> valid && namesAny(links, i, possiblyDenied);
                 case "invalid" -> !valid;
                 default -> false;
             };
@@ -114,7 +123,7 @@ final class VerdictChecks {
             }
             accepted.set(i, verdicts[i].equals(ACCEPTED));
             tally.links.merge(verdicts[i], 1L, Long::sum);
-            if (valid && Traffic.isTimely(batch, links.timeMs()[i])) {
+            if (valid && !verdicts[i].equals(DENIED) && Traffic.isTimely(batch, links.timeMs()[i])) {
                 tally.timely++;
                 tally.timelyRejected += accepted.get(i) ? 0 : 1;
                 tally.queuedInOutage += inOutage ? 1 : 0;
@@ -129,6 +138,11 @@ final class VerdictChecks {
             violations.add(Promise.PROTOCOL, "the verdicts do not add up to the links of " + batch + ": " + answer);
         }
         return accepted;
+    }
+
+    private static boolean namesAny(Links links, int i, Set<Integer> groups) {
+        return !groups.isEmpty()
+                && (groups.contains(Listed.groupOf(links.src()[i])) || groups.contains(Listed.groupOf(links.dst()[i])));
     }
 
     private String[] verdictOfEachLink(Batch batch, Event.Answered answer) {

@@ -123,6 +123,9 @@ public final class Verifier {
         for (String reason : List.of("late", "future", "invalid")) {
             atLeast(reason + " links", report.links().getOrDefault(reason, 0L), 1);
         }
+        if (!history.all(Event.Denial.class).isEmpty()) {
+            atLeast("denied links", report.links().getOrDefault(VerdictChecks.DENIED, 0L), 1);
+        }
         for (ReadKind kind : history.run().reads()) {
             var windowsRead = Set.copyOf(compared.getOrDefault(kind, List.of()));
             atLeast("windows read as " + kind, windowsRead.size(), 1);

@@ -12,6 +12,7 @@ import dev.windlass.checker.traffic.Accounts;
 import dev.windlass.checker.traffic.Batch;
 import dev.windlass.checker.traffic.Encoding;
 import dev.windlass.checker.traffic.Links;
+import dev.windlass.checker.traffic.Listed;
 import dev.windlass.checker.traffic.Traffic;
 import java.net.URI;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes the history of an imagined cluster, right or with one bug. It finds labels by propagation, from scratch. */
 final class ModelCluster {
@@ -169,7 +171,27 @@ final class ModelCluster {
                 .filter(a -> before.label(a) == Accounts.NONE || (before.label(a) == a && now.label(a) != a))
                 .toList();
         results.put(ReadKind.MERGES, export(merged, a -> Digest.merge(a, now.label(a), now.size(a))));
+        results.put(
+                ReadKind.WATCH,
+                new Result.Changes(Listed.WATCHED.stream()
+                        .filter(a -> now.size(a) != before.size(a))
+                        .map(a -> new Result.Change(a, now.label(a), now.size(a), before.label(a), before.size(a)))
+                        .toList()));
+        links(window).stream()
+                .filter(link -> now.size(link.src()) == 2 && link.src() != link.dst())
+                .filter(link -> before.size(link.src()) + before.size(link.dst()) == 0)
+                .findFirst()
+                .ifPresent(link -> results.put(
+                        ReadKind.HISTORY,
+                        new Result.RingHistory(
+                                link.src(),
+                                now.label(link.src()),
+                                2,
+                                window,
+                                List.of(new Result.Joined(window, link.dst(), 1, link)),
+                                false)));
         if (!links(window).isEmpty()) {
+            results.put(ReadKind.BUSIEST, busiest(links(window)));
             Hop link = links(window).getFirst();
             int label = now.label(link.src());
             results.put(ReadKind.PATH, new Result.Path(link.dst(), link.src(), true, List.of(link)));
@@ -179,6 +201,21 @@ final class ModelCluster {
             results.put(ReadKind.TOP, top(window % 2 == 0, before, now));
         }
         return results;
+    }
+
+    private static Result busiest(List<Hop> links) {
+        Result.Counted first = links.stream()
+                .flatMap(link -> Stream.of(link.src(), link.dst()).distinct())
+                .collect(Collectors.groupingBy(account -> account, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .map(entry -> new Result.Counted(entry.getKey(), entry.getValue()))
+                .reduce((a, b) -> a.links() > b.links()
+                                || (a.links() == b.links() && Accounts.smaller(a.account(), b.account()) == a.account())
+                        ? a
+                        : b)
+                .orElseThrow();
+        return new Result.Busiest(1, links.size(), List.of(first));
     }
 
     private static Result top(boolean byGrowth, State before, State now) {

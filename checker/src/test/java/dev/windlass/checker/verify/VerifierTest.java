@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,6 +173,53 @@ class VerifierTest {
                 .containsExactly(Promise.EXACT_LINKS);
         assertThat(brokenBy(ReadKind.PATH, new Result.Path(right.from(), right.to(), true, List.of())))
                 .containsExactly(Promise.EXACT_COMPONENTS);
+    }
+
+    @Test
+    void catchesARingHistoryThatLacksAMergeOrInventsItsLink() {
+        var right = (Result.RingHistory) result(ReadKind.HISTORY);
+        Result.Joined merge = right.merges().getFirst();
+        var invented = new Result.Hop(
+                merge.link().src(), merge.link().dst(), merge.link().timeMs(), "invented");
+        Function<List<Result.Joined>, Result> withMerges =
+                merges -> new Result.RingHistory(right.account(), right.label(), 2, BUGGY, merges, false);
+
+        assertThat(brokenBy(ReadKind.HISTORY, withMerges.apply(List.of()))).containsExactly(Promise.EXACT_COMPONENTS);
+        assertThat(brokenBy(
+                        ReadKind.HISTORY,
+                        withMerges.apply(List.of(new Result.Joined(BUGGY, merge.label(), 1, invented)))))
+                .containsExactly(Promise.EXACT_LINKS);
+    }
+
+    @Test
+    void catchesAMissingOrRepeatedChangeOfAWatchedRing() {
+        List<Result.Change> right = ((Result.Changes) result(ReadKind.WATCH)).changes();
+        var repeated = new ArrayList<>(right);
+        repeated.add(right.getFirst());
+
+        for (List<Result.Change> changes : List.of(right.subList(1, right.size()), repeated)) {
+            assertThat(brokenBy(ReadKind.WATCH, new Result.Changes(changes))).containsExactly(Promise.EXACT_COMPONENTS);
+        }
+    }
+
+    @Test
+    void catchesAMiscountedBusiestAccount() {
+        var right = (Result.Busiest) result(ReadKind.BUSIEST);
+        Result.Counted first = right.accounts().getFirst();
+        var wrong =
+                new Result.Busiest(1, right.links(), List.of(new Result.Counted(first.account(), first.links() + 1)));
+
+        assertThat(brokenBy(ReadKind.BUSIEST, wrong)).containsExactly(Promise.EXACT_COMPONENTS);
+    }
+
+    @Test
+    void catchesALinkAcceptedWhileItsAccountIsDeniedButNotWhileTheChangeIsUnderWay() {
+        long atUs = callAt(dueMs(BUGGY)).startUs();
+
+        assertThat(broken(with(new Event.Denial(0, Event.DenialStage.ADDED, atUs))))
+                .contains(Promise.TRUE_REASONS);
+        assertThat(broken(with(new Event.Denial(0, Event.DenialStage.ADDING, atUs))))
+                .containsExactly(Promise.COVERAGE);
     }
 
     @Test

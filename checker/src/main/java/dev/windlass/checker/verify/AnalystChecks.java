@@ -1,0 +1,128 @@
+package dev.windlass.checker.verify;
+
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.Result;
+import dev.windlass.checker.traffic.Accounts;
+import dev.windlass.checker.traffic.Listed;
+import dev.windlass.checker.traffic.Traffic;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
+/** Checks the reads that tell how a window changed things, and so need the replay just before it as well as after. */
+final class AnalystChecks {
+    private record Claim(Event.Read read, Result.Joined merge) {}
+
+    private final Traffic traffic;
+    private final Components truth;
+    private final Violations violations;
+    private final Map<Long, List<Claim>> claimsByWindow = new HashMap<>();
+    private int[] watchedLabels = {};
+    private int[] watchedSizes = {};
+
+    AnalystChecks(Traffic traffic, Components truth, Violations violations) {
+        this.traffic = traffic;
+        this.truth = truth;
+        this.violations = violations;
+    }
+
+    /** Notes, before the replay starts, what a ring's history says of earlier windows. */
+    void noteClaims(Event.Read read, Result.RingHistory ring) {
+        for (Result.Joined merge : ring.merges()) {
+            claimsByWindow
+                    .computeIfAbsent(merge.window(), _ -> new ArrayList<>())
+                    .add(new Claim(read, merge));
+        }
+    }
+
+    /** What joined may have grown earlier in the same window, so only a least size is known. */
+    void beforeWindow(long window) {
+        for (Claim claim : claimsByWindow.getOrDefault(window, List.of())) {
+            Result.Joined merge = claim.merge();
+            int src = merge.link().src();
+            require(
+                    claim.read(),
+                    !truth.isSeen(src)
+                            || truth.label(src) != truth.label(merge.link().dst()),
+                    merge + " joins what was joined already");
+            require(
+                    claim.read(),
+                    merge.size() >= Math.max(1, truth.size(merge.label())),
+                    merge + " is smaller than that ring was");
+        }
+        watchedLabels = Listed.WATCHED.stream().mapToInt(truth::label).toArray();
+        watchedSizes = Listed.WATCHED.stream().mapToInt(truth::size).toArray();
+    }
+
+    void checkHistory(Event.Read read, long window, Result.RingHistory ring) {
+        Long formed = ring.formedWindow();
+        require(
+                read,
+                (formed == null) == (ring.size() == 1),
+                "formed_window is " + formed + " for a size of " + ring.size());
+        long newest = window;
+        long joined = 0;
+        var links = new HashSet<Result.Hop>();
+        for (Result.Joined merge : ring.merges()) {
+            Result.Hop link = merge.link();
+            require(
+                    read,
+                    formed != null && formed <= merge.window() && merge.window() <= newest,
+                    merge + " is out of order");
+            require(
+                    read,
+                    traffic.window(link.timeMs()) == merge.window() && links.add(link),
+                    merge + " cites a link of another window or merge");
+            require(
+                    read,
+                    truth.label(merge.label()) == ring.label() && truth.label(link.src()) == ring.label(),
+                    merge + " is of another ring");
+            newest = merge.window();
+            joined += merge.size();
+        }
+        require(
+                read,
+                ring.more() ? joined < ring.size() - 1 : joined == ring.size() - 1,
+                "merges of " + joined + " accounts do not make a ring of " + ring.size());
+    }
+
+    void checkChanges(Event.Read read, List<Result.Change> changes) {
+        var unannounced = new HashSet<Result.Change>();
+        for (int i = 0; i < watchedSizes.length; i++) {
+            int account = Listed.WATCHED.get(i);
+            if (truth.size(account) != watchedSizes[i]) {
+                unannounced.add(new Result.Change(
+                        account, truth.label(account), truth.size(account), watchedLabels[i], watchedSizes[i]));
+            }
+        }
+        changes.forEach(change -> require(read, unannounced.remove(change), change + " is untrue or repeated"));
+        unannounced.forEach(change -> require(read, false, change + " is missing"));
+    }
+
+    void checkBusiest(Event.Read read, long window, Result.Busiest busiest, Ledger ledger) {
+        var counts = new Int2LongOpenHashMap();
+        ledger.replay(window, (src, dst, _, _) -> {
+            counts.addTo(src, 1);
+            counts.addTo(dst, src == dst ? 0 : 1);
+        });
+        Comparator<Integer> byId = (a, b) -> a.equals(b) ? 0 : Accounts.smaller(a, b) == a ? -1 : 1;
+        List<Result.Counted> right = counts.int2LongEntrySet().stream()
+                .map(entry -> new Result.Counted(entry.getIntKey(), entry.getLongValue()))
+                .sorted(Comparator.comparingLong(Result.Counted::links)
+                        .reversed()
+                        .thenComparing(Result.Counted::account, byId))
+                .limit(busiest.limit())
+                .toList();
+        require(read, busiest.accounts().equals(right), "got " + busiest.accounts() + ", not " + right);
+    }
+
+    private void require(Event.Read read, boolean holds, String otherwise) {
+        if (!holds) {
+            violations.add(Promise.EXACT_COMPONENTS, otherwise + ": " + OrderChecks.describe(read));
+        }
+    }
+}
