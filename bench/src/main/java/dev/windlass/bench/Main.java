@@ -2,8 +2,10 @@ package dev.windlass.bench;
 
 import dev.windlass.bench.check.WrongAnswer;
 import dev.windlass.bench.command.ExportCommand;
+import dev.windlass.bench.command.FileCommands;
 import dev.windlass.bench.command.ManualCommand;
 import dev.windlass.bench.command.PreloadCommand;
+import dev.windlass.bench.command.ReadsCommand;
 import dev.windlass.bench.command.VerifyCommand;
 import dev.windlass.bench.command.WallCommand;
 import dev.windlass.bench.http.RequestFailure;
@@ -30,6 +32,10 @@ import picocli.CommandLine.TypeConversionException;
         subcommands = {
             ManualCommand.class,
             WallCommand.class,
+            ReadsCommand.class,
+            FileCommands.Ingest.class,
+            FileCommands.Replay.class,
+            FileCommands.Components.class,
             PreloadCommand.class,
             ExportCommand.class,
             VerifyCommand.class

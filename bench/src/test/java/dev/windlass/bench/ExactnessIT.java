@@ -68,6 +68,21 @@ class ExactnessIT {
         assertThat(report).contains("exact (as history): counts of 4 windows", "exact (analysts)", "20,000 accepted");
     }
 
+    @Test
+    void ringsAndExportsAreExactThroughEveryInterface() throws Exception {
+        String report = bench("reads --nodes 1 --preload 5000 --windows 500 --window 1s --links 512 --samples 20");
+
+        assertThat(report)
+                .contains("exact (HTTP): 132 pages", "exact (Java client): 132 pages", "exact (command line): 5 pages");
+    }
+
+    @Test
+    void aFileSentByTheIngestCommandIsExact() throws Exception {
+        String report = bench("ingest --nodes 1 --preload 5000 --windows 3 --links 5000");
+
+        assertThat(report).contains("all labels of every window", "15,000 rows accepted");
+    }
+
     private String bench(String arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(System.getProperty("windlass.root") + "/windlass", "bench"));
         command.addAll(List.of(arguments.split(" ")));

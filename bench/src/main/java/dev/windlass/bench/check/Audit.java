@@ -34,6 +34,7 @@ public final class Audit {
         try (Oracle oracle = new Oracle(plan.traffic())) {
             Plan.Window last = null;
             Digest digest = null;
+            RingJudge rings = new RingJudge(plan, oracle);
             for (Claim claim : claims) {
                 while (!unread.isEmpty() && unread.element().number() <= claim.window()) {
                     last = unread.remove();
@@ -48,6 +49,9 @@ public final class Audit {
                         judgeCounts(counts, links, oracle);
                     }
                     case Claim.Account account -> judgeAccount(account, oracle);
+                    case Claim.Members members -> rings.judge(members);
+                    case Claim.Top top -> rings.judge(top);
+                    case Claim.Path path -> rings.judge(path);
                     case Claim.Labels labels -> {
                         digest = digest == null ? oracle.digest() : digest;
                         expect(
@@ -86,7 +90,7 @@ public final class Audit {
         expect(claim, "size of the component of " + lookup.account(), size, lookup.size());
     }
 
-    private static void expect(Claim claim, String what, @Nullable Object right, @Nullable Object claimed) {
+    static void expect(Claim claim, String what, @Nullable Object right, @Nullable Object claimed) {
         if (!Objects.equals(right, claimed)) {
             throw new WrongAnswer("window %d (%s): the %s is %s, not %s"
                     .formatted(claim.window(), claim.source(), what, right, claimed));
@@ -114,6 +118,10 @@ public final class Audit {
         }
         if (lookups > 0) {
             parts.add(lookups + " lookups");
+        }
+        long ringReads = claims.size() - counts - lookups - exported.size();
+        if (ringReads > 0) {
+            parts.add(ringReads + " pages of members, rankings and paths");
         }
         if (!exported.isEmpty()) {
             parts.add("all labels of "

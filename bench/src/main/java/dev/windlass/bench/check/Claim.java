@@ -2,6 +2,8 @@ package dev.windlass.bench.check;
 
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.WindowSummary;
+import dev.windlass.client.WindowReader;
+import java.util.List;
 
 /** Something said about a window, kept until it can be judged. */
 public sealed interface Claim {
@@ -20,6 +22,16 @@ public sealed interface Claim {
             return lookup.window();
         }
     }
+
+    /** The first page of the members of an account's component. */
+    record Members(String source, long window, String account, int limit, WindowReader.Members page) implements Claim {}
+
+    /** The first components in an order. */
+    record Top(String source, long window, WindowReader.Order order, int limit, List<WindowReader.Component> components)
+            implements Claim {}
+
+    /** A path between two accounts of one component. */
+    record Path(String source, long window, String from, String to, WindowReader.Path path) implements Claim {}
 
     /** The labels of all accounts. */
     record Labels(String source, long window, Digest digest) implements Claim {}

@@ -8,6 +8,9 @@ import dev.windlass.traffic.Traffic;
 import dev.windlass.traffic.TrafficWindow;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.LongStream;
 
 /**
@@ -26,6 +29,7 @@ final class Oracle implements AutoCloseable {
     private long indexesInUse;
     private long accounts;
     private long components;
+    private List<Long> largestSizes = List.of();
 
     Oracle(Traffic traffic) {
         ids = traffic.ids();
@@ -35,6 +39,7 @@ final class Oracle implements AutoCloseable {
 
     void add(TrafficWindow window) {
         indexesInUse = window.indexLimit();
+        largestSizes = List.of();
         for (int position = 0; position < window.links(); position++) {
             long link = window.link(position);
             long src = admitAndFindRoot(Link.src(link));
@@ -65,6 +70,23 @@ final class Oracle implements AutoCloseable {
     /** Returns the label of an account that has been seen. */
     long label(long id) {
         return ids.id(root(ids.index(id)));
+    }
+
+    /** Returns the sizes of the largest components, largest first. */
+    List<Long> largestSizes(int limit) {
+        if (largestSizes.size() != limit) {
+            PriorityQueue<Long> largest = new PriorityQueue<>();
+            for (long index = 0; index < indexesInUse; index++) {
+                if (-cell(index) > (largest.size() < limit ? 0 : largest.element())) {
+                    largest.add(-cell(index));
+                    if (largest.size() > limit) {
+                        largest.remove();
+                    }
+                }
+            }
+            largestSizes = largest.stream().sorted(Comparator.reverseOrder()).toList();
+        }
+        return largestSizes;
     }
 
     Digest digest() {

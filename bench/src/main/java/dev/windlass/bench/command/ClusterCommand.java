@@ -26,6 +26,8 @@ import picocli.CommandLine.Spec;
 
 /** A command that works with a cluster: a running one, or else one that it starts. */
 abstract class ClusterCommand implements Callable<Integer> {
+    private static final Duration TIME_TO_GET_READY = Duration.ofSeconds(1);
+
     @Spec
     CommandSpec spec = CommandSpec.create();
 
@@ -84,6 +86,17 @@ abstract class ClusterCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    /** Loads any preload and goes live. Returns the time from which traffic can be sent. */
+    final long prepareWallClock(Run run) throws InterruptedException {
+        if (traffic.preload > 0) {
+            run.preload(inFlight);
+            run.cluster().switchToWallClock();
+        } else {
+            run.cluster().awaitReady();
+        }
+        return System.currentTimeMillis() + TIME_TO_GET_READY.toMillis();
     }
 
     private void executeOn(Target target) throws IOException, InterruptedException {

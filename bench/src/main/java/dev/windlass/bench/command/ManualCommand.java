@@ -2,7 +2,6 @@ package dev.windlass.bench.command;
 
 import dev.windlass.bench.peer.ProcessPeer;
 import dev.windlass.bench.peer.UnionFindPeer;
-import dev.windlass.bench.run.LocalCluster;
 import dev.windlass.bench.run.ManualBenchmark;
 import dev.windlass.bench.run.Run;
 import java.io.IOException;
@@ -12,17 +11,13 @@ import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code windlass bench manual}. */
 @Command(
         name = "manual",
         description = "Times one window at a time on the manual clock, beside a one-thread union-find.")
-public final class ManualCommand extends ClusterCommand {
-    @Mixin
-    NewClusterOptions newCluster = new NewClusterOptions();
-
+public final class ManualCommand extends ManualClockCommand {
     @Option(
             names = "--no-union-find",
             description = "Leaves the union-find out of the comparison. Answers are still checked.")
@@ -31,11 +26,6 @@ public final class ManualCommand extends ClusterCommand {
     @Option(names = "--peer", paramLabel = "PROGRAM", description = "Also times this program, such as peers/flink.")
     @Nullable
     List<Path> programs;
-
-    @Override
-    LocalCluster startCluster() throws IOException {
-        return newCluster.start(traffic.window, "--clock=manual");
-    }
 
     @Override
     void execute(LongFunction<Run> runs) throws IOException, InterruptedException {

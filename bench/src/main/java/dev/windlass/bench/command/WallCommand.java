@@ -17,8 +17,6 @@ import picocli.CommandLine.Option;
 /** {@code windlass bench wall}. */
 @Command(name = "wall", description = "Sends --links in each --window at an even rate, on the wall clock.")
 public final class WallCommand extends ClusterCommand {
-    private static final Duration TIME_TO_GET_READY = Duration.ofSeconds(1);
-
     @Mixin
     NewClusterOptions newCluster = new NewClusterOptions();
 
@@ -64,13 +62,7 @@ public final class WallCommand extends ClusterCommand {
 
     private long prepare(Run run) throws InterruptedException {
         require(share.of() == 1, "processes that share the load need the same --start");
-        if (traffic.preload > 0) {
-            run.preload(inFlight);
-            run.cluster().switchToWallClock();
-        } else {
-            run.cluster().awaitReady();
-        }
-        return System.currentTimeMillis() + TIME_TO_GET_READY.toMillis();
+        return prepareWallClock(run);
     }
 
     private static long agreedStart(long startMs) {

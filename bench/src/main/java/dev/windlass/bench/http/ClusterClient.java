@@ -97,6 +97,10 @@ public record ClusterClient(Nodes nodes) {
                 summary.required("supersteps").asInt());
     }
 
+    public JsonNode read(String path) throws InterruptedException {
+        return nodes.untilAnswered(path, node -> ok(get(node, path, TIMEOUT)));
+    }
+
     /** Looks one account up in the latest window, of which there must be one. */
     public Lookup lookUpLatest(String account) throws InterruptedException {
         String path = "/v1/accounts/" + URLEncoder.encode(account, UTF_8);

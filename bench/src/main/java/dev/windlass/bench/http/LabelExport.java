@@ -21,6 +21,13 @@ public record LabelExport(long window, int part, int parts) {
 
     /** Reduces the part's {@code account,label} rows to a value. A broken download starts afresh on another node. */
     public <T> T read(Nodes nodes, Function<Stream<String>, T> reducer) throws InterruptedException {
+        return readBytes(
+                nodes,
+                rows -> reducer.apply(new BufferedReader(new InputStreamReader(rows, UTF_8), BUFFER_CHARS).lines()));
+    }
+
+    /** The same, from the bytes after the header. */
+    public <T> T readBytes(Nodes nodes, BodyReader<T> reducer) throws InterruptedException {
         String path = "/v1/labels?window=" + window + "&part=" + part + "&of=" + parts;
         return nodes.untilAnswered(path, node -> {
             HttpResponse<InputStream> response = nodes.send(
@@ -29,14 +36,14 @@ public record LabelExport(long window, int part, int parts) {
             CompletableFuture<Boolean> finished = new CompletableFuture<>();
             var _ = finished.orTimeout(nodes.patience().toMillis(), TimeUnit.MILLISECONDS)
                     .exceptionally(_ -> abandon(response.body()));
-            try (var lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8), BUFFER_CHARS)) {
-                String header = String.valueOf(lines.readLine());
+            try (InputStream body = response.body()) {
+                String header = BodyReader.line(body);
                 Nodes.requireOk(response, header);
                 String named = response.headers().firstValue("Windlass-Window").orElse("none");
                 if (!header.equals("account,label") || !named.equals(Long.toString(window))) {
                     throw new RequestFailure(path + " gave window " + named + " under the header " + header);
                 }
-                return reducer.apply(lines.lines());
+                return reducer.read(body);
             } catch (UncheckedIOException e) {
                 throw new IOException("the export was cut", e);
             } finally {

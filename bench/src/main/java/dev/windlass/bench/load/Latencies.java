@@ -8,7 +8,7 @@ public final class Latencies {
     private final Histogram micros = new Histogram(3);
     private final Histogram lapMicros = new Histogram(3);
 
-    synchronized void recordSince(long startNanos) {
+    public synchronized void recordSince(long startNanos) {
         long elapsed = Math.max(0, System.nanoTime() - startNanos) / 1000;
         micros.recordValue(elapsed);
         lapMicros.recordValue(elapsed);

@@ -59,7 +59,7 @@ public final class Tasks implements AutoCloseable {
         }
     }
 
-    private void throwAnyFailure() {
+    public void throwAnyFailure() {
         RuntimeException first = failure.get();
         if (first != null) {
             throw first;

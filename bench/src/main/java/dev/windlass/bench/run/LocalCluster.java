@@ -1,5 +1,6 @@
 package dev.windlass.bench.run;
 
+import dev.windlass.bench.desk.Windlass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -25,10 +26,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the cluster in a new folder inside {@code parent}, on ports from {@code port}, or on free ones if 0. */
     public LocalCluster(Path parent, int nodes, int port, List<String> options) throws IOException {
-        String launcher = System.getProperty("windlass.launcher");
-        if (launcher == null) {
-            throw new IOException("only 'windlass bench' can start a cluster; otherwise give --url");
-        }
+        String launcher = Windlass.launcher();
         directory = Files.createTempDirectory(Files.createDirectories(parent), "windlass-bench-");
         List<String> command = new ArrayList<>(List.of(launcher, "cluster", "--data", directory.toString()));
         command.addAll(List.of("--nodes", Integer.toString(nodes)));

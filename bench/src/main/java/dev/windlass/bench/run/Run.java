@@ -68,7 +68,7 @@ public record Run(
         return audit.judge();
     }
 
-    private static double secondsSince(long nanos) {
+    static double secondsSince(long nanos) {
         return (System.nanoTime() - nanos) / 1e9;
     }
 }
