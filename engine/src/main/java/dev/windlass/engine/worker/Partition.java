@@ -12,6 +12,7 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.state.CarriedState;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -27,10 +28,16 @@ final class Partition {
     private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
     private static final long TIDY_MILLIS = 1_000;
 
+    /** As many partitions as a few nodes own are opened at once. More take turns, or they would swamp the voters. */
+    private static final int OPENED_AT_ONCE = 128;
+
+    private static final long OPENING_MILLIS = 10;
+
     private final NodeContext node;
     private final Shared shared;
     private final int number;
     private final long ownedSince;
+    private final long openingDelayMillis;
     private final Scope scope;
     private final Preparer preparer;
     private final Side<InputLog> input = new Side<>("input");
@@ -49,6 +56,10 @@ final class Partition {
         this.shared = shared;
         this.number = number;
         this.ownedSince = plan.ownedSince()[number];
+        long movedBefore = Arrays.stream(plan.ownedSince(), 0, number)
+                .filter(epoch -> epoch == ownedSince)
+                .count();
+        this.openingDelayMillis = Math.max(0, movedBefore - OPENED_AT_ONCE) * OPENING_MILLIS;
         this.scope = node.fibers().newScope();
         this.preparer = new Preparer(node, number);
         scope.spawn(this::runInput);
@@ -174,6 +185,9 @@ final class Partition {
 
         private L tryRestore(Function<Journal, L> restore) {
             if (journal == null) {
+                if (openingDelayMillis > 0) {
+                    node.fibers().sleep(openingDelayMillis);
+                }
                 journal = Journal.open(node.storage(), name + "-" + number, ownedSince, scope, shared.onChange());
             }
             try {
