@@ -14,10 +14,13 @@ import * as overview from './view-overview.js';
 import * as path from './view-path.js';
 import * as ring from './view-ring.js';
 import * as watchlists from './view-watchlists.js';
-import { link, message } from './widgets.js';
+import { button, link, message } from './widgets.js';
 import { hideWindowBar, noteLatestWindow, showWindow } from './window-bar.js';
 
 const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, cluster }));
+const PROBLEM_TITLES = {
+  401: 'Sign in to go on', 403: 'Not allowed', 404: 'Nothing here yet', 410: 'This window is no longer kept',
+};
 const REFRESH_MS = 1000;
 const main = document.querySelector('main');
 
@@ -64,8 +67,9 @@ function explain(error) {
   if (error.status === undefined) {
     console.error(error);
   }
-  const titles = { 401: 'Sign in to go on', 403: 'Not allowed', 404: 'Nothing here yet', 410: 'This window is no longer kept' };
-  return message(titles[error.status] ?? 'This view cannot be shown', error.message);
+  const mayPass = [0, 429, 503].includes(error.status);
+  const title = PROBLEM_TITLES[error.status] ?? 'This view cannot be shown';
+  return message(title, error.message, mayPass && button('Try again', navigate));
 }
 
 function replaceKeepingScroll(content) {

@@ -20,7 +20,7 @@ export function historyCard(ring, { merges, more }) {
     (await ring.history(EXPORTED_MERGES)).merges.map((merge) =>
       [merge.window, merge.label, merge.size, ...linkRow(merge.link)]));
   const hint = more
-    ? `The newest ${count(merges.length)} merges, or ${count(EXPORTED_MERGES)} in the export. Earlier windows show earlier ones.`
+    ? `The newest ${count(merges.length)} merges; the export has ${count(EXPORTED_MERGES)}. Step back for more.`
     : 'Each merge with the link that caused it, newest first';
   const newestFirst = merges.toSorted((a, b) => b.link.time - a.link.time);
   return card({ name: 'history', title: 'History', hint, actions }, table(LAYOUT, newestFirst, 'Nothing has joined it.'));

@@ -18,15 +18,16 @@ export async function render({ api }) {
   // The nodes matter most when windows cannot be read, so the view goes on without the lag.
   const recent = isReadable ? await readRecent(api, status.published).catch(() => []) : [];
   const up = status.nodes.filter((node) => node.state === 'up').length;
+  const ifKnown = (text) => (status.coordinator === null ? '–' : text);
   const settings = `Windows of ${duration(status.window_ms)} on the ${status.clock} clock, by ${status.job}`;
   return [
     heading([title, ' ', healthBadge(status)], html('span', { class: 'hint' }, settings)),
     figures(
-      ['Nodes up', `${count(up)} of ${count(status.nodes.length)}`],
-      ['Copies', status.fully_replicated ? 'Complete' : 'Not complete'],
+      ['Nodes up', ifKnown(`${count(up)} of ${count(status.nodes.length)}`)],
+      ['Copies', ifKnown(status.fully_replicated ? 'Complete' : 'Not complete')],
       ['Latest window', status.published ?? '–'],
       ['Its publish lag', recent.length > 0 ? duration(lagOf(recent.at(-1))) : '–'],
-      ['Backlog', bytes(status.backlog_bytes)]),
+      ['Backlog', ifKnown(bytes(status.backlog_bytes))]),
     card({ name: 'next-window', title: 'Next window' }, note(status.blocked_by)),
     recent.length > 0 && card(
       { name: 'lag', title: 'Publish lag', hint: 'From when a window was due to close until it was published' },
@@ -51,7 +52,7 @@ function nodesCard(status) {
     { title: 'State', cell: (node) => badge(TONES[node.state], node.state) },
     { title: 'Address', cell: (node) => node.url },
     { title: 'Role', cell: (node) => roles(node).join(', ') },
-    { title: 'Partitions', numeric: true, cell: (node) => count(node.partitions) },
+    { title: 'Partitions', numeric: true, cell: (node) => (node.state === 'unknown' ? '–' : count(node.partitions)) },
     { title: 'Doing', cell: (node) => node.detail },
   ];
   const troubledFirst = status.nodes.toSorted((a, b) => (a.state === 'up') - (b.state === 'up'));

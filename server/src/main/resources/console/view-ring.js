@@ -8,7 +8,7 @@ import { membersCard } from './ring-members.js';
 import { linksToDraw, MAX_DRAWN_ACCOUNTS } from './ring-tree.js';
 import { Ring } from './ring.js';
 import {
-  accountLink, button, card, columns, figures, form, heading, id, idInput, later, link, message,
+  accountLink, button, card, columns, figures, form, heading, id, idInput, later, link, message, note,
 } from './widgets.js';
 
 export const title = 'Ring';
@@ -35,7 +35,7 @@ export async function render({ api, params: { account }, summary }) {
     figures(
       ['Accounts', count(ring.size)],
       ['Label', accountLink(ring.label)],
-      ['Began in the window from', startOf(history.formed_window)],
+      ['Main part began in the window from', startOf(history.formed_window)],
       ['Last grew in the window from', startOf(history.merges[0]?.window ?? null)]),
     columns('wide-left', drawingCard(ring, page.members, history.merges, summary), membersCard(ring, page)),
     historyCard(ring, history),
@@ -44,8 +44,9 @@ export async function render({ api, params: { account }, summary }) {
 
 function drawingCard(ring, members, merges, summary) {
   const addressFor = (to) => addressOf('path', { from: ring.account, to });
-  const drawing = linksToDraw(ring, members, merges)
-    .then((links) => drawGraph({ links, focus: ring.account, addressFor, newFrom: summary.start }));
+  const drawing = linksToDraw(ring, members, merges).then((links) => (links.length === 0 && ring.size > 1
+    ? note('The newest arrivals are all over 10,000 links away, so there is nothing to draw.')
+    : drawGraph({ links, focus: ring.account, addressFor, newFrom: summary.start })));
   const hint = ring.size > MAX_DRAWN_ACCOUNTS
     ? 'Too large to draw whole: these lead from the account to the newest arrivals'
     : 'Choose an account to see why it is linked';

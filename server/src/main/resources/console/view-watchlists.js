@@ -19,7 +19,8 @@ export function render(context) {
 async function renderAll({ api, params }) {
   const { watchlists } = await api.get('v1/watchlists');
   const nameInput = html('input', {
-    name: 'name', placeholder: 'List, old or new', 'aria-label': 'List', list: 'list-names', required: true, autocomplete: 'off',
+    name: 'name', placeholder: 'List, old or new', 'aria-label': 'List', list: 'list-names',
+    required: true, autocomplete: 'off',
   });
   async function watch({ name, account }) {
     await api.send('POST', `${pathOf(name)}/add`, { accounts: [account] });

@@ -74,9 +74,8 @@ export function accountLink(account, params = {}) {
 }
 
 export function idInput(name, placeholder, value) {
-  return html('input', {
-    name, placeholder, value, 'aria-label': placeholder, class: 'id', required: true, autocomplete: 'off', spellcheck: 'false',
-  });
+  const exact = { required: true, autocomplete: 'off', spellcheck: 'false' };
+  return html('input', { name, placeholder, value, 'aria-label': placeholder, class: 'id', ...exact });
 }
 
 /** Links that set one parameter of the address, from pairs of a value and its name. */
