@@ -10,6 +10,8 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.security.Credentials;
+import dev.windlass.server.security.NodeSecurity;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
@@ -44,7 +46,7 @@ class OpenApiIT {
 
     @BeforeAll
     static void start(@TempDir Path directory, @TempDir Path otherDirectory) throws IOException {
-        cluster = RunningCluster.create(directory, 1, "--clock", "manual");
+        cluster = RunningCluster.create(directory, 1, "--secure", "--clock", "manual");
         otherJob = RunningCluster.create(otherDirectory, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1");
         document = cluster.get(0, "/openapi.json").json();
         forbidOtherFields(document);
@@ -59,11 +61,14 @@ class OpenApiIT {
     }
 
     @Test
-    void describesExactlyTheRoutesThatAreServed() {
+    void describesExactlyTheRoutesThatAreServed() throws IOException {
         EngineSettings settings = EngineSettings.of(1, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
         NodeConfig node = NodeConfig.onLoopback(0, 1, cluster.port(), Path.of("unused"));
         JobSpec job = JobSpec.of(ComponentsJob.CONTRACTION);
-        List<String> served = Routes.of(new Backend(node, settings, job, job.load())).stream()
+        Path credentials = new Credentials(cluster.directory().resolve("data/credentials")).folderOf("127.0.0.1");
+        List<String> served = Stream.concat(
+                        Routes.of(new Backend(node, settings, job, job.load())).stream(),
+                        new NodeSecurity(credentials, "127.0.0.1").routes().stream())
                 .map(route -> route.method() + " " + route.pattern())
                 .toList();
 
