@@ -1,0 +1,78 @@
+package dev.windlass.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.server.support.Launch;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens the data folder that each release wrote with {@code scripts/store-sample}. If this fails after a change of format,
+ * teach the code to read the old one. A released sample is never written again.
+ */
+class StoredFormatsIT {
+    static List<Path> samples() throws IOException {
+        return DurableFiles.list(Launch.LAUNCHER.resolveSibling("server/src/test/resources/stored"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("samples")
+    void opensWholeAndGoesOn(Path sample, @TempDir Path directory) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("tar", "-xzf", sample.toString(), "-C", directory.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        try (RunningCluster cluster = RunningCluster.create(directory, 1, "--secure")) {
+            checkPublishedWindows(cluster);
+            checkLists(cluster);
+            checkOpenWindow(cluster);
+        }
+    }
+
+    private static void checkPublishedWindows(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/windows/latest").text())
+                .contains("\"window\":4,", "\"links\":2,", "\"accounts\":4006,", "\"components\":3,");
+        cluster.get(0, "/v1/accounts/7?window=0").problem(410, "0");
+        assertThat(cluster.get(0, "/v1/accounts/7?window=2").text()).contains("\"label\":\"7\",\"size\":2");
+        assertThat(cluster.get(0, "/v1/accounts/7?window=3").text()).contains("\"label\":\"3\",\"size\":3");
+        assertThat(cluster.get(0, "/v1/windows/3/links").rowsUnder("src,dst,time,kind"))
+                .containsExactlyInAnyOrder("card:9,3,180000,card", "é,é,180001,");
+        assertThat(cluster.get(0, "/v1/windows/4/merges").rowsUnder("old_label,label,size"))
+                .containsExactlyInAnyOrder("20,3,5", "21,3,5");
+        assertThat(cluster.get(0, "/v1/components/1000/members?limit=5000")
+                        .json()
+                        .get("members"))
+                .hasSize(4_000);
+    }
+
+    private static void checkLists(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/deny-list").text()).contains("[\"junk\"]");
+        assertThat(cluster.get(0, "/v1/watchlists/case").text()).contains("[\"7\"]");
+        assertThat(cluster.get(0, "/v1/tokens").text()).contains("{\"name\":\"analyst\",\"roles\":[\"read\"]");
+    }
+
+    /** Window 5 held two accepted links when the node was killed. */
+    private static void checkOpenWindow(RunningCluster cluster) {
+        assertThat(cluster.send(0, "5", "3,-5,300000,device\n").get("accepted").asInt())
+                .isOne();
+        assertThat(cluster.publish(5).get("links").asInt())
+                .as("the repeated key adds nothing")
+                .isEqualTo(2);
+
+        List<String> labels = new ArrayList<>(List.of("é,é", "30,30", "31,30"));
+        List.of("-5", "3", "7", "20", "21", "card:9").forEach(account -> labels.add(account + ",-5"));
+        IntStream.range(1_000, 5_000).forEach(account -> labels.add(account + ",1000"));
+        assertThat(cluster.get(0, "/v1/labels").rowsUnder("account,label")).containsExactlyInAnyOrderElementsOf(labels);
+        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").json().get("links").findValuesAsString("time"))
+                .containsExactly("300000", "180000", "1000", "240001", "240000");
+    }
+}
