@@ -111,13 +111,14 @@ public final class CarriedState implements AutoCloseable {
         changes.archives().forEach(archive -> declared(archives, archive.name()).append(archive.added()));
     }
 
-    /** Undoes all windows after the given one, and tells whether there were any. */
-    public synchronized boolean rollBackTo(long window) {
+    /**
+     * Undoes all windows after the given one, and tells whether there were any. Forgotten windows stay, since they were
+     * published: a run of empty ones can be committed, and expire, while a roll-back to their start is still waiting.
+     */
+    public synchronized boolean rollBackTo(long base) {
+        long window = Math.max(base, floor);
         if (window >= latestWindow) {
             return false;
-        }
-        if (window < floor) {
-            throw new IllegalStateException("Partition " + partition + " has forgotten window " + window);
         }
         tables.values().forEach(table -> table.rollBackTo(window));
         archives.values().forEach(archive -> archive.rollBackTo(window));

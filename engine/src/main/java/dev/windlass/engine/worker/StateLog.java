@@ -155,7 +155,7 @@ final class StateLog {
     private void replay(Logged logged, List<WindowChanges> held) {
         Changes changes = CHANGES.decode(logged.bytes());
         applyThrough(changes.after(), held);
-        state.rollBackTo(Math.max(changes.after(), forgottenBefore));
+        state.rollBackTo(changes.after());
         held.clear();
         held.addAll(changes.windows());
         long lastWindow = changes.windows().isEmpty()

@@ -9,6 +9,7 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.platform.Weather;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Relay;
 import dev.windlass.simulation.workload.Sums;
@@ -20,6 +21,8 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -216,6 +219,36 @@ class KillAtEveryStepTest {
         });
 
         assertThat(firstAttempt[0]).isFalse();
+    }
+
+    /**
+     * The coordinator dies after starting a window, but before storing that the empty ones ahead of it are published. Its
+     * successor publishes those, and so expires the plan's base, while slow restores still hold up the roll-back to it.
+     */
+    @RepeatedTest(25)
+    void aWindowIsRolledBackThoughTheOnePublishedBeforeItHasExpired(RepetitionInfo seed) {
+        Scenario s = new Scenario(seed.getCurrentRepetition());
+        s.keptWindows = 2;
+        boolean[] killed = {false};
+        s.run(() -> {
+            s.submit(0, 20);
+            s.clients.publish(0);
+            s.submit(8, 20);
+            int[] writes = {0};
+            s.meter().set((operation, actor) -> {
+                if (operation == Operation.METADATA_WRITE && ++writes[0] == 2) {
+                    killed[0] = true;
+                    s.crash(actor, DOWN_MILLIS);
+                    s.cluster.site().setWeather(new Weather(0, 0, 0, 0.2));
+                }
+                return killed[0];
+            });
+            s.clients.publish(8);
+            s.cluster.site().setWeather(Weather.CALM);
+            s.clients.verify(1);
+        });
+
+        assertThat(killed[0]).isTrue();
     }
 
     private static void kill(Scenario s, Victim victim, NodeProcess actor, NodeProcess coordinator) {
