@@ -28,6 +28,11 @@ final class Membership {
     /** With fewer, no ledger can be written, and moving partitions would not help. */
     private static final int MIN_NODES_WITH_ROOM = 3;
 
+    /** Complaints that would cost more members than this at once point to congestion, and not to broken links. */
+    private static final int WIDESPREAD_MEMBERS = 4;
+
+    private static final long WIDESPREAD_WAIT_MILLIS = 60_000;
+
     private static final long FIRST_BAN_MILLIS = 1_000;
     private static final int MAX_BAN_DOUBLINGS = 5;
     private static final long FORGIVEN_AFTER_MILLIS = 60_000;
@@ -39,6 +44,7 @@ final class Membership {
     private final Roster roster;
     private final SlowNodes slowNodes;
     private final Map<Integer, Ban> bans = new TreeMap<>();
+    private long widespreadSince = Long.MAX_VALUE;
     private long nextStuckAt;
     private long joinersWaitingSince = Long.MAX_VALUE;
 
@@ -76,7 +82,7 @@ final class Membership {
 
         able.values().removeIf(member -> !current.contains(member) && isBanned(member.node()));
         removeSlow(able, current);
-        removeConflicts(able, current);
+        removeConflictsUnlessWidespread(able, current);
         stuckMember(plan).ifPresent(able::remove);
         List<Plan.Member> survivors =
                 able.values().stream().filter(current::contains).toList();
@@ -129,6 +135,20 @@ final class Membership {
                     .removeIf(member -> current.contains(member)
                             ? slowNodes.holdsUpWindows(member.node())
                             : slowNodes.isSlow(member.node()));
+        }
+    }
+
+    /** Dropping many members would add to a congestion, so their complaints count only once they have lasted. */
+    private void removeConflictsUnlessWidespread(Map<Integer, Plan.Member> able, Set<Plan.Member> current) {
+        List<Plan.Member> members =
+                able.values().stream().filter(current::contains).toList();
+        removeConflicts(able, current);
+        long dropped = members.stream()
+                .filter(member -> !able.containsKey(member.node()))
+                .count();
+        widespreadSince = dropped > WIDESPREAD_MEMBERS ? Math.min(widespreadSince, fibers.now()) : Long.MAX_VALUE;
+        if (dropped > WIDESPREAD_MEMBERS && fibers.now() - widespreadSince < WIDESPREAD_WAIT_MILLIS) {
+            members.forEach(member -> able.put(member.node(), member));
         }
     }
 

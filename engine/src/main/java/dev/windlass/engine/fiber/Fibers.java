@@ -18,10 +18,18 @@ public final class Fibers {
     /** A time-out that never runs out. */
     public static final long FOREVER = Long.MAX_VALUE;
 
+    private static final long FIRST_PAUSE_MILLIS = 20;
+    private static final long SHORT_PAUSE_MILLIS = 500;
+
+    /** Keeps the retries of a whole cluster below what its voters can serve, so that an overload of them ends. */
+    private static final long PAUSE_MILLIS_PER_NODE = 16;
+
     private final Scheduler scheduler;
+    private final long maxPauseMillis;
     private final Scope root;
 
-    public Fibers(Scheduler scheduler) {
+    public Fibers(Scheduler scheduler, int nodes) {
+        this.maxPauseMillis = Math.max(SHORT_PAUSE_MILLIS, PAUSE_MILLIS_PER_NODE * nodes);
         this.scheduler = scheduler;
         this.root = new Scope(scheduler);
     }
@@ -133,13 +141,16 @@ public final class Fibers {
 
     /** Repeats an attempt, with pauses that grow, for as long as it throws {@link EngineException}. */
     public <T> T retry(Supplier<T> attempt, Consumer<EngineException> onFailure) {
-        for (long pauseMillis = 20; ; pauseMillis = Math.min(2 * pauseMillis, 500)) {
+        for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis = Math.min(2 * pauseMillis, maxPauseMillis)) {
             try {
                 return attempt.get();
             } catch (EngineException e) {
                 onFailure.accept(e);
             }
-            sleep(pauseMillis);
+            sleep(
+                    pauseMillis <= SHORT_PAUSE_MILLIS
+                            ? pauseMillis
+                            : scheduler.random().nextLong(SHORT_PAUSE_MILLIS, pauseMillis));
         }
     }
 

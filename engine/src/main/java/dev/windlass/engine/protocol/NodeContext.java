@@ -21,7 +21,7 @@ public record NodeContext(
         ClusterView view,
         Router router) {
     public static NodeContext create(int id, EngineSettings settings, Tuning tuning, JobPlan job, Platform platform) {
-        Fibers fibers = new Fibers(platform.scheduler());
+        Fibers fibers = new Fibers(platform.scheduler(), settings.nodes());
         Rpc rpc = new Rpc(
                 id, fibers, platform.network(), platform.scheduler().random().nextLong());
         ClusterView view = new ClusterView(fibers, Shape.of(settings, job), settings.clock());

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class ThreadSchedulerTest {
-    private final Fibers fibers = new Fibers(new ThreadScheduler(4));
+    private final Fibers fibers = new Fibers(new ThreadScheduler(4), 1);
 
     @Test
     void noCopyRunsAfterComputeHasReturned() {
