@@ -1,0 +1,46 @@
+# What broke at scale
+
+Each of these appeared only on real one-core virtual machines.
+
+## A growing heap looks like a dead node
+
+On 20 machines the preload made 20 plans in 40 s, and ended with 11 members. Nothing had failed. The heap started at its
+full size, but G1 shrank it and grew it again, and first touching memory cost about 7 s for each GB on these machines. Nodes
+paused for 2 to 4 s, were given up, and their partitions made the survivors' heaps grow in turn.
+
+With `-Xms` equal to `-Xmx` and `-XX:+AlwaysPreTouch` the same preload ran in one epoch. On one 8-core machine those flags
+alone took the median lag from 1.34 s to 0.66 s. The parallel collector gave 0.69 s, and the C1 compiler alone 0.70 s: over
+ten windows, the better compiler costs as much as it saves. Pre-touching is not the default, because several nodes on a
+laptop would each take their whole share at once.
+
+## One slow second cost two of lag
+
+A request that took over a second counted as push-back, which holds the window for a retry that nobody needed. Two of 46
+windows on one machine had a lag of 2.1 and 2.2 s, among others of 0.02 s. A request now counts only after half the grace.
+
+## 1,000 nodes did not start
+
+The first plan made 6,000 journals open at once, each with four calls to five one-core voters. Calls timed out after 2 s
+and were repeated while the voters still worked on them. The coordinator's own writes drowned, and nothing recovered in a
+minute. Journals beyond the first 128 partitions of a plan now open in turn, 10 ms apart. The cluster was then ready 65 s
+after its first process started.
+
+## 1,000 nodes fell over in their first window
+
+With five cold JVMs on each core, pings took over 3 s. Every late ping was a complaint, and the coordinator dropped 320
+members to satisfy them all. Their partitions moved, and the voters were overloaded again. Two changes followed:
+
+- complaints that would cost more than four members at once count only after they have lasted a minute;
+- the pause between retries may grow with the cluster, to 16 ms for each node, and is random.
+
+## Where a failover's time goes
+
+A voter, probably ZooKeeper's leader, was killed a second before a window's end, on 200 machines with 2.2 billion accounts.
+
+| Step | Time |
+|---|---|
+| elect a leader, notice the death, store the plan | 3.6 s |
+| restore eight partitions of 1.4 million accounts, on eight nodes | 4.5 s |
+| run the window again | 3.3 s |
+
+More partitions would shorten the second step, and double the ledgers. That was not tried.
