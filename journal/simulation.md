@@ -34,19 +34,21 @@ The seeds are those of the code at that moment.
 For the keys I first thought of a cluster-wide uptime kept by the coordinator. A node's view of it lags by any pause, and
 it needs a field in the control record. The partition's own clock needs neither, and can only lose time.
 
-## Not fixed: a slow node
+## Not fixed at first: a slow node
 
 With one node slowed for good, by up to 500 times, 11 of 3,000 seeds missed the 60 s limit on progress. Windows crept on,
 or were held open for delayed input. Nothing evicts a slow member. I considered evicting by the delay of heartbeats, and
 did not: heartbeats are built to be unaffected by slow steps and slow disks, so that would cure the simulated fault and
-not the real one. For this fault alone the check is now weaker: one window within 10 minutes.
+not the real one. For this fault alone I weakened the check, to one window within 10 minutes. That was wrong. The check is
+back, and [the engine passes it](slow-and-starved-nodes.md).
 
 ## Where my tests were wrong
 
 - I expected no record to be late under pauses with a grace of 1 s. A request stuck in a paused node is sent again only when
   its client gives up, here after 3 s, and the cluster cannot know that. The scenario now uses the default 5 s, and its
   clients try the nodes in turn. Over 30 windows each with kills and with pauses, on 5 and on 9 nodes, the worst verdict
-  took 3.4 s and the worst lag was 9.2 s. The 15 s limit was not touched.
+  took 3.4 s and the worst lag was 9.2 s. The 15 s limit was not touched. The original case is
+  [back beside it](slow-and-starved-nodes.md#requests-stuck-in-a-silent-node), with a fix in the engine.
 - With 100 ms windows, no grace and clocks 150 ms fast, every punctual record is rightly late. The final check that input
   is accepted now sends a spread of times.
 
