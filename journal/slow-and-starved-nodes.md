@@ -54,3 +54,18 @@ coordinator's own pauses gave 9, and a longer memory and the returning predecess
 
 The wait for a takeover is stretched, but not the lease itself, nor the 4.5 s after which a minority stops acknowledging.
 So while one metadata write takes over 1.5 s, reads get 503.
+
+## 16 real nodes on two cores
+
+These ran on two cores of a machine at a load of 100 to 280, so they got about one. With and without the changes above,
+few plans were made: the time went into starting the JVMs, and into ZooKeeper leaders giving way to each other. I guessed
+that requests which time out and are sent again kept the voters busy, and stretched those time-outs with the answer time.
+It showed no gain, so I left it out. One run of each, stopped after 300 s:
+
+| Build | Windows published, of 7 |
+|---|---|
+| before | 3 |
+| with patience and stretched metadata time-outs | 2 |
+| the same, with `-XX:TieredStopAtLevel=1` | 5 |
+
+No run finished, and none was made on two idle cores.
