@@ -8,7 +8,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -81,7 +80,7 @@ final class Transport implements AutoCloseable {
             String failure;
             try {
                 HttpResponse<InputStream> response = send(call, node.url(), timeout);
-                InputStream body = new WatchedBody(response.body(), timeout.plus(call.hold()));
+                InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
                 nodes.answered(node.url(), retryAfter);
                 if (response.statusCode() / 100 == 2) {
@@ -116,7 +115,7 @@ final class Transport implements AutoCloseable {
         byte[] body = call.body();
         request.method(call.method(), body == null ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body));
         try {
-            return http.send(login.authorized(request), BodyHandlers.ofInputStream());
+            return http.send(login.authorized(request), _ -> new WatchedBody(timeout.plus(call.hold())));
         } catch (InterruptedException e) {
             throw WindlassException.interrupted(e);
         }

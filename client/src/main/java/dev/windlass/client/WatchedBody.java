@@ -2,20 +2,71 @@ package dev.windlass.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.io.InterruptedIOException;
+import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Flow;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** A reply's body that fails when its node goes silent. The HTTP client's own time-out ends at the headers. */
-final class WatchedBody extends InputStream {
-    private final InputStream body;
+/**
+ * A reply's body that arrives ahead of its reader, and fails when its node goes silent. The JDK's own stream asks for
+ * one piece at a time, so that network and reader take turns, and its time-out ends at the headers.
+ */
+final class WatchedBody extends InputStream implements HttpResponse.BodySubscriber<InputStream> {
+    /** A piece is up to three of the HTTP client's buffers of 16 KiB. */
+    private static final int PIECES_AHEAD = 128;
+
+    private sealed interface Arrival {}
+
+    private record Piece(List<ByteBuffer> buffers) implements Arrival {}
+
+    /** The failure is null if the body is whole. */
+    private record End(@Nullable IOException failure) implements Arrival {}
+
     private final Duration timeout;
+    private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
+    private List<ByteBuffer> buffers = List.of();
+    private int nextBuffer;
+    private int piecesTaken;
+    private volatile @Nullable End end;
 
-    WatchedBody(InputStream body, Duration timeout) {
-        this.body = body;
+    WatchedBody(Duration timeout) {
         this.timeout = timeout;
+    }
+
+    @Override
+    public CompletionStage<InputStream> getBody() {
+        return CompletableFuture.completedStage(this);
+    }
+
+    @Override
+    public void onSubscribe(Flow.Subscription source) {
+        subscription.complete(source);
+        source.request(PIECES_AHEAD);
+    }
+
+    @Override
+    public void onNext(List<ByteBuffer> piece) {
+        arrivals.add(new Piece(piece));
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+        arrivals.add(new End(new IOException(cause.getMessage(), cause)));
+    }
+
+    @Override
+    public void onComplete() {
+        arrivals.add(new End(null));
     }
 
     @Override
@@ -26,37 +77,66 @@ final class WatchedBody extends InputStream {
 
     @Override
     public int read(byte[] bytes, int offset, int length) throws IOException {
-        CompletableFuture<Boolean> timedOut =
-                new CompletableFuture<Boolean>().completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS);
-        var _ = timedOut.thenAccept(this::closeIf);
-        int count;
-        try {
-            count = body.read(bytes, offset, length);
-        } catch (IOException e) {
-            throw timedOut.complete(false) ? e : silence();
-        }
-        if (!timedOut.complete(false)) {
-            throw silence();
+        int count = 0;
+        while (count < length) {
+            End ended = end;
+            if (ended != null) {
+                return count > 0 ? count : endOfBody(ended);
+            }
+            if (nextBuffer < buffers.size()) {
+                ByteBuffer buffer = buffers.get(nextBuffer);
+                int some = Math.min(length - count, buffer.remaining());
+                buffer.get(bytes, offset + count, some);
+                count += some;
+                nextBuffer += buffer.hasRemaining() ? 0 : 1;
+            } else if (count > 0 && arrivals.isEmpty()) {
+                break;
+            } else {
+                take();
+            }
         }
         return count;
     }
 
-    private IOException silence() {
-        return new HttpTimeoutException("the reply stopped for " + timeout.toMillis() + " ms");
+    /** Any thread may call this, and a reader that waits then fails. */
+    @Override
+    public void close() {
+        abandon(new IOException("the reply was closed"));
     }
 
-    private void closeIf(boolean timedOut) {
+    private void take() {
         try {
-            if (timedOut) {
-                body.close();
+            switch (arrivals.poll(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+                case null -> abandon(new HttpTimeoutException("the reply stopped for " + timeout.toMillis() + " ms"));
+                case End last -> end = last;
+                case Piece piece -> {
+                    buffers = piece.buffers();
+                    nextBuffer = 0;
+                    if (++piecesTaken == PIECES_AHEAD / 2) {
+                        piecesTaken = 0;
+                        subscription.join().request(PIECES_AHEAD / 2);
+                    }
+                }
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            abandon(new InterruptedIOException("interrupted while reading the reply"));
         }
     }
 
-    @Override
-    public void close() throws IOException {
-        body.close();
+    private void abandon(IOException why) {
+        if (end == null) {
+            End failed = new End(why);
+            end = failed;
+            arrivals.add(failed);
+            var _ = subscription.thenAccept(Flow.Subscription::cancel);
+        }
+    }
+
+    private static int endOfBody(End ended) throws IOException {
+        if (ended.failure() != null) {
+            throw ended.failure();
+        }
+        return -1;
     }
 }
