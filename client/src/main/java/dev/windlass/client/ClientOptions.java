@@ -25,7 +25,7 @@ public record ClientOptions(
 
     /** Returns 5 seconds for an attempt and 10 minutes of patience. */
     public static ClientOptions defaults() {
-        return new ClientOptions(null, null, Duration.ofSeconds(5), Duration.ofMinutes(10), _ -> {});
+        return new ClientOptions(null, null, Duration.ofSeconds(4), Duration.ofMinutes(10), _ -> {});
     }
 
     /** Sets the token and whom to trust. */
