@@ -28,6 +28,7 @@
   </modules>
 
   <properties>
+    <kafka.version>4.4.0</kafka.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- ./windlass takes a jar's age for the age of the whole build. -->

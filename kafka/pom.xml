@@ -12,10 +12,6 @@
   <artifactId>windlass-kafka</artifactId>
   <description>Feeds a cluster from a Kafka topic.</description>
 
-  <properties>
-    <kafka.version>4.4.0</kafka.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.windlass</groupId>

@@ -27,7 +27,10 @@ final class LoadOptions {
     @Option(names = "--grace", paramLabel = "TIME", defaultValue = "5s", description = "The cluster's grace.")
     Duration grace = Duration.ZERO;
 
-    @Option(names = "--clock", description = "The cluster's clock: wall or manual.")
+    @Option(
+            names = "--clock",
+            description =
+                    "The cluster's clock: wall, manual, or, for local only, kafka: the manual one, with all links sent through Kafka.")
     Run.Clock clock = Run.Clock.WALL;
 
     @Option(

@@ -2,11 +2,13 @@ package dev.windlass.checker;
 
 import dev.windlass.checker.faults.Injector;
 import dev.windlass.checker.faults.LocalCluster;
+import dev.windlass.checker.faults.LocalKafka;
 import dev.windlass.checker.faults.Scenario;
 import dev.windlass.checker.history.HistoryFile;
 import dev.windlass.checker.history.Run;
 import dev.windlass.checker.record.Nodes;
 import dev.windlass.checker.record.Recorder;
+import dev.windlass.checker.record.Topic;
 import dev.windlass.client.Login;
 import java.io.IOException;
 import java.net.URI;
@@ -35,6 +37,8 @@ import picocli.CommandLine.Spec;
         scope = ScopeType.INHERIT)
 public final class Main {
     private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(ms|s|m|h|d)");
+
+    private static final int PORTS_PER_NODE = 10;
 
     /** Local nodes read the checker's own clock, which the checker rounds and does not step. */
     private static final Duration LOCAL_CLOCK_ERROR = Duration.ofSeconds(1);
@@ -98,6 +102,9 @@ public final class Main {
         if (nodeCount < 2 && scenario != Scenario.NONE) {
             throw new IllegalArgumentException("faults need --nodes of 2 or more");
         }
+        if (secure && load.clock == Run.Clock.KAFKA) {
+            throw new IllegalArgumentException("--secure cannot be combined with --clock kafka");
+        }
         if (Files.exists(directory)) {
             throw new IOException(directory + " exists, and the checker damages only what it made itself");
         }
@@ -110,7 +117,7 @@ public final class Main {
                 "--secure=" + secure,
                 "--window=" + load.window.toMillis() + "ms",
                 "--grace=" + load.grace.toMillis() + "ms",
-                "--clock=" + load.clock.name().toLowerCase(Locale.ROOT));
+                "--clock=" + (load.clock == Run.Clock.WALL ? "wall" : "manual"));
         try (var cluster = new LocalCluster(start, directory.toAbsolutePath())) {
             Run run = load.run(cluster.urls());
             try (var history = new HistoryFile(file, run);
@@ -122,11 +129,29 @@ public final class Main {
                         history::add,
                         command.commandLine().getErr(),
                         load.patience);
-                new Recorder(nodes, run, history::add, load.patience)
-                        .record(
+                var recorder = new Recorder(nodes, run, history::add, load.patience);
+                if (load.clock == Run.Clock.KAFKA) {
+                    var kafka = new LocalKafka(
+                            cluster,
+                            directory.toAbsolutePath(),
+                            port + PORTS_PER_NODE * nodeCount + 1,
+                            launcher,
+                            load.grace);
+                    try (var topic = new Topic(kafka.brokers(), run.traffic(), history::add)) {
+                        List<Integer> sources = kafka.startSources();
+                        recorder.record(
                                 load.linksPerSecond,
                                 !load.skipDenyList,
-                                () -> scenario.run(faults, run.traffic(), load.duration));
+                                topic,
+                                () -> scenario.runWithSources(faults, run.traffic(), load.duration, sources));
+                    }
+                } else {
+                    recorder.record(
+                            load.linksPerSecond,
+                            !load.skipDenyList,
+                            null,
+                            () -> scenario.run(faults, run.traffic(), load.duration));
+                }
             }
         }
         return limits.verify(file, LOCAL_CLOCK_ERROR);
@@ -153,11 +178,14 @@ public final class Main {
                 .allMatch(url -> url.getHost() != null && url.toString().matches("https?://.*"))) {
             throw new IllegalArgumentException("each of --urls must look like http://HOST:PORT");
         }
+        if (load.clock == Run.Clock.KAFKA) {
+            throw new IllegalArgumentException("only 'local' can run with --clock kafka");
+        }
         Run run = load.run(urls);
         try (var history = new HistoryFile(file, run);
                 var nodes = new Nodes(urls, load.timeout, Login.fromEnvironment(), history::add)) {
             new Recorder(nodes, run, history::add, load.patience)
-                    .record(load.linksPerSecond, !load.skipDenyList, () -> {
+                    .record(load.linksPerSecond, !load.skipDenyList, null, () -> {
                         command.commandLine().getErr().println("The load has begun.");
                         Thread.sleep(load.duration);
                     });

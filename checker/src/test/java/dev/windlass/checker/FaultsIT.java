@@ -8,6 +8,8 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,26 +18,36 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Five real nodes keep every promise through mixed faults. It asserts right answers and recovery, never speed. */
 class FaultsIT {
-    private static final int PORTS = 51;
+    private static final int PORTS = 53;
 
     @Test
     void fiveNodesKeepEveryPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        var report = new StringWriter();
+        assertPasses(directory, "brief", "--min-faults=4");
+    }
 
-        int exitCode = Main.commandLine()
-                .setOut(new PrintWriter(report, true))
-                .execute(
-                        "local",
-                        "brief",
-                        "--dir=" + directory.resolve("run"),
-                        "--launcher=" + Path.of(System.getProperty("windlass.root"), "windlass"),
-                        "--port=" + freePorts(),
-                        "--window=2s",
-                        "--rate=1000",
-                        "--min-faults=4",
-                        "--min-windows=10",
-                        // How many links a starved machine delivers within the grace is a matter of speed.
-                        "--max-late-share=1");
+    /** Long enough for one source to be killed. */
+    @Test
+    void linksFromKafkaCountOnceThoughASourceIsKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        assertPasses(directory, "none", "--clock=kafka", "--nodes=1", "--duration=20s", "--min-faults=1");
+    }
+
+    private static void assertPasses(Path directory, String scenario, String... options) {
+        var report = new StringWriter();
+        var arguments = new ArrayList<>(List.of(
+                "local",
+                scenario,
+                "--dir=" + directory.resolve("run"),
+                "--launcher=" + Path.of(System.getProperty("windlass.root"), "windlass"),
+                "--port=" + freePorts(),
+                "--window=2s",
+                "--rate=1000",
+                "--min-windows=10",
+                // How many links a starved machine delivers within the grace is a matter of speed.
+                "--max-late-share=1"));
+        arguments.addAll(List.of(options));
+
+        int exitCode =
+                Main.commandLine().setOut(new PrintWriter(report, true)).execute(arguments.toArray(String[]::new));
 
         System.out.println(report);
         assertThat(exitCode).as("%s%nThe logs are in %s", report, directory).isZero();

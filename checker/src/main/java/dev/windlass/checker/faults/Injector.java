@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
@@ -80,18 +81,46 @@ public final class Injector {
     }
 
     void killForGood(String kind, List<Integer> victims) throws IOException, InterruptedException {
-        restartCrashed(List.of());
+        restartCrashed(allNodes(), List.of());
         note(kind, victims);
         cluster.kill(victims);
     }
 
     void pause(int node, long pausedMs) throws IOException, InterruptedException {
-        restartCrashed(List.of());
+        restartCrashed(allNodes(), List.of());
         note("pause", List.of(node));
+        freeze(node, pausedMs);
+    }
+
+    private void freeze(int node, long pausedMs) throws IOException, InterruptedException {
         cluster.pause(node);
         Thread.sleep(pausedMs);
         cluster.resume(node);
         say("resume [" + node + "]");
+    }
+
+    /**
+     * Kills one Kafka source, pauses one until its partitions have gone to another, and kills all, in turn while
+     * {@code goOn} holds. It may run beside the faults of the nodes.
+     */
+    void harass(List<Integer> sources, SplittableRandom draws, BooleanSupplier goOn)
+            throws IOException, InterruptedException {
+        for (int round = 0;
+                !Clock.await(Duration.ofMillis(draws.nextLong(8000, 25_000)), () -> !goOn.getAsBoolean());
+                round++) {
+            restartCrashed(sources, List.of());
+            int one = sources.get(draws.nextInt(sources.size()));
+            if (round % 3 == 1) {
+                note("pause-source", List.of(one));
+                freeze(one, draws.nextLong(12_000, 20_000));
+            } else {
+                List<Integer> victims = round % 3 == 0 ? List.of(one) : sources;
+                note(round % 3 == 0 ? "kill-source" : "kill-all-sources", victims);
+                cluster.kill(victims);
+                start(victims);
+            }
+        }
+        restartCrashed(sources, List.of());
     }
 
     /** Harms one disk of a fully replicated cluster, and waits until the cluster is so again. */
@@ -144,7 +173,7 @@ public final class Injector {
                 FileUtils.deleteDirectory(cluster.data(node).toFile());
                 start(List.of(node));
             }
-            restartCrashed(mayStop);
+            restartCrashed(allNodes(), mayStop);
             if (Clock.nowMs() > deadlineMs) {
                 stalled("not fully replicated after " + patience.toSeconds() + " s");
                 for (int node : allNodes()) {
@@ -169,10 +198,11 @@ public final class Injector {
         return true;
     }
 
-    private void restartCrashed(List<Integer> excused) throws IOException, InterruptedException {
-        for (int node : allNodes()) {
+    private void restartCrashed(List<Integer> processes, List<Integer> excused)
+            throws IOException, InterruptedException {
+        for (int node : processes) {
             if (!cluster.isAlive(node) && !excused.contains(node)) {
-                stalled("node " + node + " exited by itself");
+                stalled("process " + node + " exited by itself");
                 start(List.of(node));
                 Thread.sleep(1000);
             }

@@ -3,10 +3,12 @@ package dev.windlass.checker.faults;
 import dev.windlass.checker.record.Clock;
 import dev.windlass.client.Login;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +23,18 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
 
-    private record Node(URI url, Path data, List<String> command) {}
+    private record Node(URI url, Path data) {}
+
+    private record Program(List<String> command, String name) {}
 
     private final Path root;
     private final Path logs;
     private final Process launcher;
     private final List<Node> nodes = new ArrayList<>();
+
+    /** Like the next, by the number of the process: the nodes come first. */
+    private final List<Program> programs = new ArrayList<>();
+
     private final List<ProcessHandle> processes = new CopyOnWriteArrayList<>();
     private final Thread onExit = new Thread(this::killAll);
 
@@ -57,13 +65,15 @@ public final class LocalCluster implements AutoCloseable {
                     .filter(process -> process.pid() == pid)
                     .findAny()
                     .orElseThrow(() -> new IOException("process " + pid + " is not a running node: see " + logs)));
-            nodes.add(new Node(
-                    URI.create(node.required("url").stringValue()),
-                    Path.of(node.required("data").stringValue()),
+            programs.add(new Program(
                     node.required("command")
                             .valueStream()
                             .map(JsonNode::stringValue)
-                            .toList()));
+                            .toList(),
+                    "node-" + nodes.size()));
+            nodes.add(new Node(
+                    URI.create(node.required("url").stringValue()),
+                    Path.of(node.required("data").stringValue())));
         }
     }
 
@@ -92,8 +102,20 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     void start(int node) throws IOException {
-        processes.set(
-                node, spawn(nodes.get(node).command(), "node-" + node + ".log").toHandle());
+        processes.set(node, launch(programs.get(node)));
+    }
+
+    /** Starts a process that is no node, and returns the number by which it is killed, paused and started as one is. */
+    int startBeside(List<String> command, String name) throws IOException {
+        programs.add(new Program(command, name));
+        processes.add(launch(programs.getLast()));
+        return processes.size() - 1;
+    }
+
+    void runToEnd(List<String> command, String name) throws IOException, InterruptedException {
+        if (spawn(command, name + ".log").waitFor() != 0) {
+            throw new IOException(name + " failed: see " + logs);
+        }
     }
 
     void pause(int node) throws IOException, InterruptedException {
@@ -111,6 +133,21 @@ public final class LocalCluster implements AutoCloseable {
                 throw new IOException("'" + command + "' failed: see " + logs);
             }
         }
+    }
+
+    /** Ends the program's log with its exit status, which is all that one killed from outside leaves behind. */
+    private ProcessHandle launch(Program program) throws IOException {
+        String log = program.name() + ".log";
+        Process process = spawn(program.command(), log);
+        var _ = process.onExit().thenAccept(ended -> {
+            try {
+                Files.writeString(
+                        logs.resolve(log), "Exit status " + ended.exitValue() + "\n", StandardOpenOption.APPEND);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        return process.toHandle();
     }
 
     private Process spawn(List<String> command, String log) throws IOException {

@@ -10,6 +10,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The schedules of faults. A fault that has begun is seen through, so a scenario may outlast its duration. */
 public enum Scenario {
@@ -43,6 +47,27 @@ public enum Scenario {
             }
         } catch (StalledException recorded) {
             // The history holds the stall. What was read until now is still worth checking.
+        }
+    }
+
+    /** Runs the scenario while Kafka's sources fail too, on a schedule of their own. */
+    public void runWithSources(Injector faults, Traffic traffic, Duration duration, List<Integer> sources)
+            throws IOException, InterruptedException {
+        SplittableRandom draws = faults.random().split();
+        var running = new AtomicBoolean(true);
+        try (var thread = Executors.newSingleThreadExecutor()) {
+            Future<?> harassed = thread.submit(() -> {
+                faults.harass(sources, draws, running::get);
+                return null;
+            });
+            try {
+                run(faults, traffic, duration);
+            } finally {
+                running.set(false);
+            }
+            harassed.get();
+        } catch (ExecutionException e) {
+            throw new IOException("a source could not be killed or started", e);
         }
     }
 

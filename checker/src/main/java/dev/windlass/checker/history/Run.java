@@ -9,6 +9,8 @@ import java.util.Set;
 public record Run(Traffic traffic, Clock clock, List<URI> urls, Set<ReadKind> reads) {
     public enum Clock {
         WALL,
-        MANUAL
+        MANUAL,
+        /** The manual clock, moved by live Kafka sources that bring all the links. To a client it acts as the wall clock. */
+        KAFKA
     }
 }

@@ -4,12 +4,15 @@ import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Run;
 import dev.windlass.checker.record.Nodes.Request;
+import dev.windlass.checker.traffic.Encoding;
 import dev.windlass.checker.traffic.Traffic;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Loads an empty cluster while faults happen, waits for it to settle, and reads its past once more. */
@@ -34,11 +37,14 @@ public final class Recorder {
         this.patience = patience;
     }
 
-    public void record(int linksPerSecond, boolean denies, Ordeal ordeal) throws IOException, InterruptedException {
+    /** The links go through {@code topic}, or over HTTP if that is null. */
+    public void record(int linksPerSecond, boolean denies, @Nullable Topic topic, Ordeal ordeal)
+            throws IOException, InterruptedException {
         try (var tasks = new Tasks()) {
-            var writers = new Writers(nodes, traffic, history);
+            var producer = new Producer(traffic, history);
+            var senders = new Senders(nodes, traffic, history, producer);
             if (run.clock() == Run.Clock.MANUAL) {
-                tasks.start(() -> driveWatermark(writers));
+                tasks.start(() -> driveWatermark(producer, senders));
             }
             long firstWindow = awaitEmptyWindow(tasks);
             var lists = new Lists(nodes, history);
@@ -46,10 +52,16 @@ public final class Recorder {
                 throw new IOException("no node took the watchlist");
             }
             history.accept(new Event.Began(Clock.nowUs(), firstWindow));
-            var readers = new Readers(nodes, run, history, writers::population, firstWindow);
+            var readers = new Readers(nodes, run, history, producer::population, firstWindow);
             // Requests cost more than links do, so a low rate also makes fewer of them.
             int batchesPerSecond = Math.clamp(linksPerSecond / 100, 10, 50);
-            writers.start(tasks, linksPerSecond, batchesPerSecond);
+            List<Encoding> encodings = topic == null ? List.of(Encoding.values()) : List.of(Encoding.NDJSON);
+            tasks.start(() -> producer.produce(linksPerSecond, batchesPerSecond, encodings));
+            if (topic == null) {
+                senders.start(tasks);
+            } else {
+                topic.start(tasks, producer);
+            }
             readers.start(tasks, 2500 / batchesPerSecond);
             if (denies) {
                 tasks.start(lists::denyInTurn);
@@ -57,10 +69,10 @@ public final class Recorder {
 
             ordeal.run();
 
-            writers.stopProducing();
+            producer.stopProducing();
             long lastWindow = traffic.window(Clock.nowMs());
             Duration lastWindowLimit = patience.plusMillis(traffic.windowMs() + traffic.graceMs());
-            if (!Clock.await(patience, writers::drained)) {
+            if (!Clock.await(patience, producer::drained)) {
                 stalled("the queued batches got no verdict");
             } else if (!Clock.await(lastWindowLimit, () -> readers.haveAudited(lastWindow))) {
                 stalled("the windows up to " + lastWindow + " could not all be read");
@@ -105,14 +117,14 @@ public final class Recorder {
     }
 
     /** Keeps the manual clock a grace behind the checker's, and, as a careful producer does, behind unanswered links. */
-    private void driveWatermark(Writers writers) throws InterruptedException {
+    private void driveWatermark(Producer producer, Senders senders) throws InterruptedException {
         long movedToMs = 0;
         while (true) {
-            long limitMs = Math.min(Clock.nowMs() - traffic.graceMs(), writers.settledBeforeMs());
+            long limitMs = Math.min(Clock.nowMs() - traffic.graceMs(), producer.settledBeforeMs());
             long timeMs = traffic.window(limitMs) * traffic.windowMs();
             if (timeMs > movedToMs) {
                 moveWatermark(timeMs);
-                writers.sendUpTo(traffic.window(timeMs) + Traffic.FUTURE_WINDOWS);
+                senders.sendUpTo(traffic.window(timeMs) + Traffic.FUTURE_WINDOWS);
                 moveWatermark(movedToMs); // A stale repeat must be harmless.
                 movedToMs = timeMs;
             }

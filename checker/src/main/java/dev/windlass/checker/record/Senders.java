@@ -8,25 +8,19 @@ import dev.windlass.checker.traffic.Encoding;
 import dev.windlass.checker.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
-/** Producers that make batches at a steady rate whatever the cluster does, and senders that get each one its verdict. */
-final class Writers {
+/** Gets each batch its verdict over HTTP, and sends old keys again. */
+final class Senders {
     private static final int SENDERS = 256;
+    private static final int RACERS = 32;
     private static final int RESENDERS = 4;
-    private static final int LINKS_PER_ACCOUNT = 3;
-    private static final int FIRST_POPULATION = 1024;
-    private static final List<Encoding> ENCODINGS = List.of(Encoding.values());
 
     /** A key keeps its verdict for an hour. The margin covers retries. */
     private static final long RESEND_WITHIN_MS = 45 * 60_000;
@@ -34,24 +28,27 @@ final class Writers {
     private final Nodes nodes;
     private final Traffic traffic;
     private final Consumer<Event> history;
-    private final BlockingQueue<Batch> queue = new LinkedBlockingQueue<>();
-    private final ConcurrentNavigableMap<Integer, Batch> waiting = new ConcurrentSkipListMap<>();
-    private final List<Batch> settledSample = new CopyOnWriteArrayList<>();
-    private volatile int population = FIRST_POPULATION;
-    private volatile long horizon = Long.MAX_VALUE;
-    private volatile boolean producing = true;
-    private volatile boolean produced;
+    private final Producer producer;
 
-    Writers(Nodes nodes, Traffic traffic, Consumer<Event> history) {
+    /** Batches that a second sender sends at the same time, with the same key. */
+    private final BlockingQueue<Batch> raced = new LinkedBlockingQueue<>();
+
+    private final List<Batch> settledSample = new CopyOnWriteArrayList<>();
+    private volatile long horizon = Long.MAX_VALUE;
+
+    Senders(Nodes nodes, Traffic traffic, Consumer<Event> history, Producer producer) {
         this.nodes = nodes;
         this.traffic = traffic;
         this.history = history;
+        this.producer = producer;
     }
 
-    void start(Tasks tasks, int linksPerSecond, int batchesPerSecond) {
-        tasks.start(() -> produce(linksPerSecond, batchesPerSecond));
+    void start(Tasks tasks) {
         for (int i = 0; i < SENDERS; i++) {
             tasks.repeat(0, this::sendNext);
+        }
+        for (int i = 0; i < RACERS; i++) {
+            tasks.repeat(0, () -> send(raced.take()));
         }
         for (int i = 0; i < RESENDERS; i++) {
             tasks.repeat(500, this::resendOld);
@@ -63,53 +60,17 @@ final class Writers {
         horizon = window;
     }
 
-    void stopProducing() {
-        producing = false;
-    }
-
-    boolean drained() {
-        return produced && waiting.isEmpty();
-    }
-
-    int population() {
-        return population;
-    }
-
-    /** No timely link without a verdict is older than this. */
-    long settledBeforeMs() {
-        long nowMs = Clock.nowMs();
-        Map.Entry<Integer, Batch> oldest = waiting.firstEntry();
-        return (oldest == null ? nowMs : oldest.getValue().timeMs()) - Traffic.TIMELY_MS;
-    }
-
-    private void produce(int linksPerSecond, int batchesPerSecond) throws InterruptedException {
-        var random = new SplittableRandom(traffic.seed());
-        int largest = Math.max(1, 2 * linksPerSecond / batchesPerSecond);
-        long startMs = Clock.nowMs();
-        long links = 0;
-        for (int number = 0; producing; number++) {
-            Encoding encoding = ENCODINGS.get(random.nextInt(ENCODINGS.size()));
-            var batch = new Batch(number, Clock.nowMs(), 1 + random.nextInt(largest), population, encoding);
-            history.accept(new Event.Queued(batch));
-            waiting.put(number, batch);
-            queue.add(batch);
-            if (random.nextInt(10) == 0) {
-                queue.add(batch); // Two senders race with the same key.
-            }
-            links += batch.size();
-            population = Math.toIntExact(FIRST_POPULATION + links / LINKS_PER_ACCOUNT);
-            Clock.sleepUntil(startMs + links * 1000 / linksPerSecond);
-        }
-        produced = true;
-    }
-
     private void sendNext() throws InterruptedException {
-        Batch batch = queue.take();
+        Batch batch = producer.take();
         while (traffic.window(batch.timeMs()) > horizon) {
             Thread.sleep(50);
         }
+        if (batch.number() % 10 == 0) {
+            raced.add(batch);
+        }
         send(batch);
-        if (waiting.remove(batch.number()) != null && batch.number() % 8 == 0) {
+        producer.noteVerdict(batch);
+        if (batch.number() % 8 == 0) {
             settledSample.add(batch);
         }
     }

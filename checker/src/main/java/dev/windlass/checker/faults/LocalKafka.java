@@ -1,0 +1,76 @@
+package dev.windlass.checker.faults;
+
+import dev.windlass.checker.record.Topic;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+
+/** A real Kafka broker, and the {@code windlass kafka} processes that feed a local cluster from it. */
+public final class LocalKafka {
+    private static final int SOURCES = 2;
+
+    private final LocalCluster cluster;
+    private final String brokers;
+    private final List<String> source;
+
+    /** Starts the broker, on {@code port} and the one after it. All processes end with the cluster's. */
+    public LocalKafka(LocalCluster cluster, Path directory, int port, String launcher, Duration grace)
+            throws IOException, InterruptedException {
+        this.cluster = cluster;
+        this.brokers = "127.0.0.1:" + port;
+        String urls = cluster.urls().stream().map(URI::toString).collect(Collectors.joining(","));
+        this.source = List.of(
+                launcher,
+                "kafka",
+                Topic.NAME,
+                "--brokers=" + brokers,
+                "--url=" + urls,
+                "--grace=" + grace.toMillis() + "ms",
+                "--live");
+        String config = Files.writeString(directory.resolve("kafka.properties"), """
+                node.id=1
+                process.roles=broker,controller
+                listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=1@127.0.0.1:%2$d
+                log.dirs=%3$s
+                offsets.topic.replication.factor=1
+                offsets.topic.num.partitions=1
+                """.formatted(
+                                brokers, port + 1, directory.resolve("kafka")))
+                .toString();
+        cluster.runToEnd(
+                java("kafka.tools.StorageTool", "format", "--config", config, "--cluster-id=" + Uuid.randomUuid()),
+                "kafka-format");
+        cluster.startBeside(java("kafka.Kafka", config), "kafka");
+    }
+
+    public String brokers() {
+        return brokers;
+    }
+
+    /** Starts the sources, once the topic exists, and returns their numbers among the cluster's processes. */
+    public List<Integer> startSources() throws IOException {
+        List<Integer> sources = new ArrayList<>();
+        for (int i = 0; i < SOURCES; i++) {
+            sources.add(cluster.startBeside(source, "source-" + i));
+        }
+        return sources;
+    }
+
+    private static List<String> java(String... arguments) {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-cp",
+                System.getProperty("java.class.path")));
+        command.addAll(List.of(arguments));
+        return command;
+    }
+}
