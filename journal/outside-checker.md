@@ -49,3 +49,20 @@ No run gave a wrong answer. What it found was delay.
   ended. That fits the signal sent to a newly orphaned process group with a stopped member, and runs now get a session of their own.
 - It made 50 batches and 100 reads a second at any rate. Pinned to two cores of a busy machine the short run passed, but took
   10 minutes. Below 5,000 links a second it now makes fewer requests, down to a fifth.
+
+## Kafka and the lists
+
+**Kafka needs no checks of its own.** "The offset is committed, and these links have dead letters" is a verdict, so it goes
+into the same history, and a live source's watermark has the bounds of the wall clock. The checker of HTTP input then judges it
+unchanged, but for the rule on outages.
+
+**No account is denied twice.** An `add` that timed out may sit in a paused node and take effect after the `remove`. With a
+fresh group each time, such a try only makes that one group doubtful for good, and a stale `remove` is harmless.
+
+The first two runs through Kafka failed, with every published answer right.
+
+- A paused source was gone after it was resumed, with no message. The shell that had started the run ended during that pause,
+  which fits the SIGHUP above, but I had not kept the exit status. Now each log ends with it.
+- At a load average of 350 the checker itself stood still for 10 s, and three batches reached Kafka 14.7 s after they were
+  made. Their 451 timely links were late, as the manual says that they will be, and the rule on outages called that a
+  violation. It now covers only batches that were in Kafka within the grace. The source had no way to know of the others.

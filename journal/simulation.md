@@ -73,6 +73,6 @@ Each was planted alone in a copy of the engine, and run on the 200 seeds that CI
 | A journal can be opened from an older epoch | 0, and 4 of the next 1,800 | `MAKES_PROGRESS` |
 | Contact with the coordinator never ends | 0 of 2,000 | caught by a scenario written for it |
 | Uncommitted changes are not overridden in the journal | 0 of 2,000 | caught by a scenario written for it |
-| An owner answers before it has the asker's plan | 0 of 2,000 | **not caught** |
+| An owner answers before it has the asker's plan | 0 of 2,000 | caught later, by a scenario written for it |
 
 The 200 seeds catch 12 of 16, two of them by a single seed. So run some thousands after any change to the engine.

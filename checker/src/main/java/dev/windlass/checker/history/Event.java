@@ -15,7 +15,7 @@ public sealed interface Event {
     /** A producer made a batch. It is sent, from then on, until it has a verdict. */
     record Queued(Batch batch) implements Event {}
 
-    /** A batch got a verdict. The call runs from the first try to the one that was answered. */
+    /** A batch got a verdict. The call runs from the first try, or from when Kafka had it, to the answer. */
     record Answered(int batch, Call call, Verdict verdict) implements Event {}
 
     /** The indexes of the rejected links are listed by reason, in ascending order. */

@@ -46,7 +46,7 @@ public final class Topic implements AutoCloseable {
     private static final int NO_NODE = -1;
     private static final long POLL_MS = 200;
 
-    private record Sent(Batch batch, long atUs, RecordMetadata last) {}
+    private record Sent(Batch batch, long writtenUs, RecordMetadata last) {}
 
     private interface KafkaTask {
         void run() throws InterruptedException, ExecutionException;
@@ -89,7 +89,6 @@ public final class Topic implements AutoCloseable {
 
     /** A dead letter keeps its record's key, which names the batch and the link. */
     private void send(Batch batch) throws InterruptedException, ExecutionException {
-        long atUs = Clock.nowUs();
         List<String> values = new String(batch.encoding().encode(traffic.links(batch)), UTF_8)
                 .lines()
                 .toList();
@@ -102,7 +101,7 @@ public final class Topic implements AutoCloseable {
         for (Future<RecordMetadata> record : written) {
             record.get();
         }
-        uncommitted.add(new Sent(batch, atUs, written.getLast().get()));
+        uncommitted.add(new Sent(batch, Clock.nowUs(), written.getLast().get()));
     }
 
     /** Reads the offsets before the letters, since a letter is owed before its offset is committed. */
@@ -152,7 +151,7 @@ public final class Topic implements AutoCloseable {
                 - rejected.values().stream().mapToInt(List::size).sum();
         history.accept(new Event.Answered(
                 sent.batch().number(),
-                new Call(NO_NODE, sent.atUs(), Clock.nowUs()),
+                new Call(NO_NODE, sent.writtenUs(), Clock.nowUs()),
                 new Event.Verdict(accepted, rejected)));
     }
 

@@ -2,6 +2,7 @@ package dev.windlass.checker.verify;
 
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
+import dev.windlass.checker.history.Run;
 import dev.windlass.checker.traffic.Batch;
 import dev.windlass.checker.traffic.Links;
 import dev.windlass.checker.traffic.Listed;
@@ -96,7 +97,7 @@ final class VerdictChecks {
         long possiblyClosed = timeline.possiblyClosed(answeredUs);
         long leastHorizon = timeline.leastHorizon(madeUs);
         long greatestHorizon = timeline.greatestHorizon(answeredUs);
-        boolean inOutage = outages.contain(madeUs);
+        boolean inOutage = outages.contain(madeUs) && !reachedKafkaLate(batch, answer);
 
         Set<Integer> surelyDenied = denials.surely(madeUs, answeredUs);
         Set<Integer> possiblyDenied = denials.possibly(madeUs, answeredUs);
@@ -138,6 +139,12 @@ final class VerdictChecks {
             violations.add(Promise.PROTOCOL, "the verdicts do not add up to the links of " + batch + ": " + answer);
         }
         return accepted;
+    }
+
+    /** A source can hold a window open only for links that are in Kafka, or get there within the grace. */
+    private boolean reachedKafkaLate(Batch batch, Event.Answered answer) {
+        return history.run().clock() == Run.Clock.KAFKA
+                && answer.call().startUs() / 1000 > batch.timeMs() - Traffic.TIMELY_MS + traffic.graceMs();
     }
 
     private static boolean namesAny(Links links, int i, Set<Integer> groups) {

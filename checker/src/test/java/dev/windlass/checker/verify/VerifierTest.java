@@ -7,6 +7,7 @@ import static dev.windlass.checker.verify.ModelCluster.dueMs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
@@ -233,6 +234,21 @@ class VerifierTest {
         assertThat(broken(ModelCluster.history(1, Clock.WALL, Bug.OUTAGE))).isEmpty();
         assertThat(broken(ModelCluster.history(1, Clock.WALL, Bug.WINDOWS_CLOSE_IN_OUTAGE)))
                 .contains(Promise.OUTAGE);
+    }
+
+    @Test
+    void catchesLinksMadeLateWhileTheyWaitedInKafkaButNotThoseThatReachedItLate() {
+        History writtenLate = ModelCluster.history(1, Clock.KAFKA, Bug.WINDOWS_CLOSE_IN_OUTAGE);
+        List<Event.Queued> batches = writtenLate.all(Event.Queued.class);
+        List<Event> writtenAtOnce = writtenLate.events().stream()
+                .map(event -> event instanceof Event.Answered(int batch, Call call, Event.Verdict verdict)
+                        ? new Event.Answered(
+                                batch, new Call(0, batches.get(batch).batch().timeMs() * 1000, call.endUs()), verdict)
+                        : event)
+                .toList();
+
+        assertThat(broken(writtenLate)).doesNotContain(Promise.OUTAGE);
+        assertThat(broken(new History(writtenLate.run(), writtenAtOnce))).contains(Promise.OUTAGE);
     }
 
     @Test
