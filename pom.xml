@@ -12,6 +12,7 @@
 
   <modules>
     <module>api</module>
+    <module>ports</module>
     <module>traffic</module>
     <module>engine</module>
     <module>testkit</module>

@@ -2,6 +2,7 @@ package dev.windlass.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,8 @@ class ExactnessIT {
     /** One window of each shape, so that one start of a cluster serves all the workloads. */
     private static final String EVERY_SHAPE =
             "--preload 1000 --windows 7 --special 1=hub,2=merge,3=burst,4=bridge,5=chain";
+
+    private static final int MAX_NODES = 16;
 
     @TempDir
     Path scratch;
@@ -87,6 +90,7 @@ class ExactnessIT {
         List<String> command = new ArrayList<>(List.of(System.getProperty("windlass.root") + "/windlass", "bench"));
         command.addAll(List.of(arguments.split(" ")));
         command.addAll(List.of("--export-every", "1", "--scratch", scratch.toString()));
+        command.addAll(List.of("--port", Integer.toString(FreePorts.forNodes(MAX_NODES))));
         Path out = scratch.resolve("out");
         Path err = scratch.resolve("err");
         Process process = new ProcessBuilder(command)

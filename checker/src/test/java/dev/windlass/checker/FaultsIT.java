@@ -2,24 +2,18 @@ package dev.windlass.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
+import dev.windlass.ports.FreePorts;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Five real nodes keep every promise through mixed faults. It asserts right answers and recovery, never speed. */
 class FaultsIT {
-    private static final int PORTS = 53;
-
     @Test
     void fiveNodesKeepEveryPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         assertPasses(directory, "brief", "--min-faults=4");
@@ -38,7 +32,7 @@ class FaultsIT {
                 scenario,
                 "--dir=" + directory.resolve("run"),
                 "--launcher=" + Path.of(System.getProperty("windlass.root"), "windlass"),
-                "--port=" + freePorts(),
+                "--port=" + FreePorts.forNodes(5),
                 "--window=2s",
                 "--rate=1000",
                 "--min-windows=10",
@@ -51,22 +45,5 @@ class FaultsIT {
 
         System.out.println(report);
         assertThat(exitCode).as("%s%nThe logs are in %s", report, directory).isZero();
-    }
-
-    /** Below the range from which the system draws the ports of outgoing connections. */
-    private static int freePorts() {
-        return ThreadLocalRandom.current()
-                .ints(100, 10_000, 20_000)
-                .filter(first -> IntStream.range(first, first + PORTS).allMatch(FaultsIT::isFree))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Metadata;
+import dev.windlass.ports.FreePorts;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;

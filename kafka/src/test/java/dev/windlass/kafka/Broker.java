@@ -1,10 +1,10 @@
 package dev.windlass.kafka;
 
+import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.StringReader;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
@@ -22,12 +22,8 @@ final class Broker implements AutoCloseable {
     private final int port;
 
     Broker() throws IOException {
-        int controllerPort;
-        try (ServerSocket one = new ServerSocket(0);
-                ServerSocket other = new ServerSocket(0)) {
-            port = one.getLocalPort();
-            controllerPort = other.getLocalPort();
-        }
+        port = FreePorts.forNodes(1);
+        int controllerPort = port + 1;
         String config = """
                 node.id=1
                 process.roles=broker,controller

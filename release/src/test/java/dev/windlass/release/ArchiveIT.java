@@ -2,16 +2,13 @@ package dev.windlass.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.ports.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,7 +40,7 @@ class ArchiveIT {
 
     @Test
     void runsASecuredNodeFromTheExampleConfiguration() throws IOException, InterruptedException {
-        String address = "127.0.0.1:" + freePorts();
+        String address = "127.0.0.1:" + FreePorts.forNodes(1);
         run(windlass("credentials", "--out=secrets", "--nodes=" + address));
         String settings = Files.readString(home.resolve("deploy/node.conf"))
                 .replaceAll("(?m)^nodes = .*", "nodes = " + address)
@@ -122,22 +119,6 @@ class ArchiveIT {
             return Files.readString(out);
         } finally {
             process.destroyForcibly();
-        }
-    }
-
-    private static int freePorts() {
-        return new Random()
-                .ints(10_000, 19_000)
-                .filter(first -> IntStream.range(first, first + 10).allMatch(ArchiveIT::isFree))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException _) {
-            return false;
         }
     }
 }

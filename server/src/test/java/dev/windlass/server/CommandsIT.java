@@ -3,6 +3,7 @@ package dev.windlass.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.ports.FreePorts;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
@@ -115,7 +116,7 @@ class CommandsIT {
 
     @Test
     void aBusyPortIsNamed() throws IOException {
-        int port = Launch.freePorts(2);
+        int port = FreePorts.forNodes(2);
         try (var _ = new ServerSocket(port + 10, 1, InetAddress.getLoopbackAddress())) {
             assertThat(Launch.start(directory, "cluster", "--nodes", 2, "--data", "data", "--port", port)
                             .failure())
@@ -135,7 +136,7 @@ class CommandsIT {
 
     @Test
     void theDemoPrintsALineForEachWindow() throws IOException {
-        String output = Launch.start(directory, "demo", "--windows", 2, "--port", Launch.freePorts(3))
+        String output = Launch.start(directory, "demo", "--windows", 2, "--port", FreePorts.forNodes(3))
                 .output();
 
         assertThat(output).startsWith("The console is at http://127.0.0.1:");

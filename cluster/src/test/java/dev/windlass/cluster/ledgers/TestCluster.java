@@ -2,12 +2,12 @@ package dev.windlass.cluster.ledgers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.cluster.FreePorts;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.ports.FreePorts;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -2,10 +2,10 @@ package dev.windlass.cluster.metadata;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.windlass.cluster.FreePorts;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.engine.platform.Metadata;
+import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;

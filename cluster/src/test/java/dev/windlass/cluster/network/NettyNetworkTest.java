@@ -4,11 +4,11 @@ import static dev.windlass.engine.platform.Network.Lane.BULK;
 import static dev.windlass.engine.platform.Network.Lane.CONTROL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.cluster.FreePorts;
 import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.engine.platform.Network;
+import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;

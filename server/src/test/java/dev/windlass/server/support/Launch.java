@@ -2,27 +2,17 @@ package dev.windlass.server.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.cluster.Port;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** One run of {@code ./windlass}, with its output kept in files. Closing it sends SIGTERM and waits. */
 public record Launch(Process process, Path stdout, Path stderr) implements AutoCloseable {
     public static final Path LAUNCHER = Path.of(System.getProperty("windlass.root"), "windlass");
-
-    /** Below the range from which systems give ports to outgoing connections. */
-    private static final int MIN_PORT = 10_000;
-
-    private static final int MAX_PORT = 19_000;
 
     /** Runs the launcher in a directory, with a small heap. */
     public static Launch start(Path directory, Object... arguments) throws IOException {
@@ -53,16 +43,6 @@ public record Launch(Process process, Path stdout, Path stderr) implements AutoC
         return new Launch(builder.start(), stdout, stderr);
     }
 
-    /** Returns the first of enough free ports for so many nodes. */
-    public static int freePorts(int nodes) {
-        return new Random()
-                .ints(MIN_PORT, MAX_PORT)
-                .filter(first ->
-                        IntStream.range(first, first + nodes * Port.PER_NODE).allMatch(Launch::isFree))
-                .findFirst()
-                .orElseThrow();
-    }
-
     /** Waits for a successful end, and returns the standard output. */
     public String output() throws IOException {
         assertThat(exitStatus()).as(Files.readString(stderr)).isZero();
@@ -88,14 +68,6 @@ public record Launch(Process process, Path stdout, Path stderr) implements AutoC
             return process.onExit().orTimeout(5, TimeUnit.MINUTES).join().exitValue();
         } finally {
             process.toHandle().destroy();
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException _) {
-            return false;
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.windlass.server.support;
 
 import dev.windlass.client.Login;
 import dev.windlass.cluster.Port;
+import dev.windlass.ports.FreePorts;
 import dev.windlass.server.support.Caller.Answer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,7 @@ public record RunningCluster(Launch launch, Path directory, int port, Login logi
 
     /** Creates a cluster, and returns once it is ready. */
     public static RunningCluster create(Path directory, int nodes, String... options) throws IOException {
-        int port = Launch.freePorts(nodes);
+        int port = FreePorts.forNodes(nodes);
         return start(directory, port, List.of("--nodes", nodes, "--port", port), List.of(options));
     }
 
