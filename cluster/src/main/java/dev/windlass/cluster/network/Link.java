@@ -103,6 +103,7 @@ final class Link {
         open.closeFuture().addListener(_ -> onClosed());
         open.writeAndFlush(Unpooled.wrappedBuffer(Greeting.of(config, peer, Port.ENGINE)), open.voidPromise());
         write(open);
+        sockets.own(open);
     }
 
     private void onClosed() {

@@ -37,6 +37,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             network.close();
             throw config.cannotListen(Port.ENGINE, binding.cause());
         }
+        network.sockets.own(binding.channel());
         return network;
     }
 
@@ -64,6 +65,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        sockets.own(channel);
                         config.tls()
                                 .ifPresent(tls -> channel.pipeline().addLast(new SslHandler(tls.acceptingEngine())));
                         channel.pipeline().addLast(new FrameReader(config, current, log));

@@ -3,6 +3,7 @@ package dev.windlass.cluster.network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -12,10 +13,13 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** Owns the network's threads, and sets up every socket. It uses epoll on Linux, where TCP's time-outs can be set. */
@@ -39,6 +43,14 @@ final class Sockets implements AutoCloseable {
             Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS),
             new DefaultThreadFactory("network", true),
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+    /** An event loop that is told to end in the middle of a turn leaves its channels open, so they are closed first. */
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+
+    /** Has a channel closed with the others. */
+    void own(Channel channel) {
+        channels.add(channel);
+    }
 
     EventLoop nextThread() {
         return threads.next();
@@ -77,6 +89,7 @@ final class Sockets implements AutoCloseable {
     /** Closes every socket. */
     @Override
     public void close() {
+        channels.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 }

@@ -34,7 +34,7 @@ class NodeFailureTest {
             assertThat(cluster.holders(writer.id())).containsExactlyInAnyOrder(0, 3, 4);
             cluster.node(0).avoid(Set.of());
 
-            cluster.signal(3, "STOP");
+            cluster.pause(3);
             assertHolds(cluster.node(1).seal(abandoned.id()).join(), 20);
             append(writer, 20);
             assertThat(cluster.holders(writer.id())).doesNotContain(3);
@@ -54,11 +54,11 @@ class NodeFailureTest {
             cluster.start(0, 1);
             Ledgers.Writer writer = write(cluster.node(0), 5);
 
-            cluster.signal(2, "STOP");
+            cluster.pause(2);
             var append = writer.append(Samples.entry(writer.id(), 5));
             Thread.sleep(2_000);
             assertThat(append).as("two copies are not enough").isNotDone();
-            cluster.signal(2, "CONT");
+            cluster.resume(2);
 
             append.join();
             assertHolds(writer, 6);

@@ -170,9 +170,19 @@ final class TestCluster implements AutoCloseable {
         killed.forEach(process -> process.onExit().join());
     }
 
-    void signal(int node, String signal) throws IOException, InterruptedException {
-        String command = "kill -" + signal + " " + processes.get(node).pid();
-        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    void pause(int node) throws Exception {
+        long pid = processes.get(node).pid();
+        assertThat(shell("kill -STOP " + pid)).isZero();
+        // Until one thread has been scheduled to take the signal, the others go on answering.
+        await("node " + node + " has stopped", () -> shell("ps -o state= -p " + pid + " | grep -q T") == 0);
+    }
+
+    void resume(int node) throws IOException, InterruptedException {
+        assertThat(shell("kill -CONT " + processes.get(node).pid())).isZero();
+    }
+
+    private static int shell(String command) throws IOException, InterruptedException {
+        return new ProcessBuilder("sh", "-c", command).start().waitFor();
     }
 
     void setFull(int node, boolean isFull) {
