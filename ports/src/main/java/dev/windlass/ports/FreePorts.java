@@ -22,9 +22,9 @@ public final class FreePorts {
 
     private FreePorts() {}
 
-    /** Returns the first of enough consecutive free ports for this many nodes, and one more for their control. */
+    /** Returns the first of enough consecutive free ports for this many nodes, and for what runs beside them. */
     public static synchronized int forNodes(int nodes) {
-        int count = nodes * PORTS_PER_NODE + 1;
+        int count = (nodes + 1) * PORTS_PER_NODE;
         for (int tries = 0; tries < BLOCK_PORTS && count < BLOCK_PORTS; tries++) {
             int offset = nextOffset + count <= BLOCK_PORTS ? nextOffset : 1;
             nextOffset = offset + count;

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * Keeps this node's ZooKeeper server running.
  *
  * <p>A server whose disk fails a write is stopped at once, so that it cannot win elections that it cannot lead. So is
- * one whose state differs from its leader's. It starts again, through the boot gate, when there is room. If it cannot be started, the process ends.
+ * one whose state differs from its leader's. It starts again, through the boot gate, when there is room. If it cannot
+ * be started, the process ends.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -52,9 +53,7 @@ public final class Voter implements AutoCloseable {
     /** Returns once this voter has passed the boot gate and its server has started, perhaps still without a quorum. */
     public static Voter start(NodeConfig config) throws IOException, InterruptedException {
         // ZooKeeper opens these later, on threads that would only log a failure.
-        for (Port port : List.of(Port.ZOOKEEPER_CLIENT, Port.ZOOKEEPER_QUORUM, Port.ZOOKEEPER_ELECTION)) {
-            config.listen(port).close();
-        }
+        requireFreePorts(config);
         Voter voter = new Voter(config);
         try {
             Image own = voter.history.load();
@@ -156,6 +155,26 @@ public final class Voter implements AutoCloseable {
             running.shutdown();
             running.join(STOP_TIMEOUT);
             server = null;
+            awaitFreePorts();
+        }
+    }
+
+    /** A port stays taken until the thread that waits on it has woken, and ZooKeeper does not join those threads. */
+    private void awaitFreePorts() throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()) {
+            try {
+                requireFreePorts(config);
+                return;
+            } catch (IOException _) {
+                Thread.sleep(CHECK_INTERVAL);
+            }
+        }
+    }
+
+    private static void requireFreePorts(NodeConfig config) throws IOException {
+        for (Port port : List.of(Port.ZOOKEEPER_CLIENT, Port.ZOOKEEPER_QUORUM, Port.ZOOKEEPER_ELECTION)) {
+            config.listen(port).close();
         }
     }
 
