@@ -9,9 +9,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Notices and calls between nodes. Either may be lost. Those from a node to itself skip the network and the codec. */
@@ -67,7 +67,7 @@ public final class Rpc {
     }
 
     private <R extends Record, Q extends Record & Request<R>> void serve(
-            Class<Q> type, Executor runner, Function<Q, R> handler) {
+            Class<Q> type, Consumer<Runnable> runner, Function<Q, R> handler) {
         Class<?> answerClass =
                 (Class<?>) ((ParameterizedType) type.getGenericInterfaces()[0]).getActualTypeArguments()[0];
         addRoute(new Route(type, answerClass, runner, (sender, envelope) -> {
@@ -138,7 +138,7 @@ public final class Rpc {
     private void receive(int sender, Envelope envelope) {
         if (envelope.kind() == Envelope.Kind.NOTICE || envelope.kind() == Envelope.Kind.REQUEST) {
             Route route = Objects.requireNonNull(routes.get(envelope.type()));
-            route.runner().execute(() -> route.handler().accept(sender, envelope));
+            route.runner().accept(() -> route.handler().accept(sender, envelope));
             return;
         }
         CompletableFuture<Record> answer = openCalls.get(envelope.call());
@@ -165,5 +165,8 @@ public final class Rpc {
     }
 
     private record Route(
-            Class<?> messageClass, Class<?> answerClass, Executor runner, BiConsumer<Integer, Envelope> handler) {}
+            Class<?> messageClass,
+            Class<?> answerClass,
+            Consumer<Runnable> runner,
+            BiConsumer<Integer, Envelope> handler) {}
 }
