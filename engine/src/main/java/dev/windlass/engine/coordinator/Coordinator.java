@@ -187,12 +187,13 @@ final class Coordinator {
                 && cell.value().plan().members().stream().noneMatch(member -> member.node() == node.id());
     }
 
+    /** A window that waits for a failed attempt to be retried is not held up by any node, but the retry may be. */
     private boolean windowsWait() {
         Watermark watermark = cell.value().watermark();
         long dueBelow =
                 watermark.clock() == ClockMode.MANUAL ? watermark.firstOpen() : wallCloser.firstNotDue(clusterTime());
         return !cancelled
-                && failure.isEmpty()
+                && retryAt == Long.MAX_VALUE
                 && (committer.batch() != null || cell.value().published() + 1 < dueBelow);
     }
 

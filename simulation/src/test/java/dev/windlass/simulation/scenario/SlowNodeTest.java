@@ -3,6 +3,7 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,23 @@ class SlowNodeTest {
             machine(node).setSlowdown(1);
             s.clients.awaitHealth();
             s.clients.verify(WINDOWS);
+        });
+    }
+
+    @Test
+    void aSlowNodeIsDroppedThoughAnEarlierAttemptAtTheWindowFailed() {
+        s.workload = new Sums(40, 200, 2, true);
+        s.run(() -> {
+            int node = (s.clients.status().coordinator() + 1) % s.nodes;
+            s.probe.superstep = (_, _) -> {
+                s.probe.superstep = (_, _) -> {};
+                machine(node).setSlowdown(SLOWDOWN);
+                throw new IllegalStateException("fails once");
+            };
+            s.submit(0, 20);
+            s.clients.verify(1);
+
+            assertThat(s.clients.status().nodes().get(node).state()).isEqualTo(ClusterStatus.NodeState.EXCLUDED);
         });
     }
 
