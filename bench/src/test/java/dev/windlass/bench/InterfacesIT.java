@@ -1,0 +1,40 @@
+package dev.windlass.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Live traffic, files and every way of reading are exact on real node processes. */
+@Timeout(600)
+class InterfacesIT {
+    @TempDir
+    Path scratch;
+
+    @Test
+    void aPreloadAndThenLiveTrafficAreExactForAnalystsToo() throws Exception {
+        String report = Bench.run(
+                scratch,
+                "wall --nodes 3 --preload 5000 --windows 4 --window 1s --grace 5s --links 5000 --batch 500 --analysts 10");
+
+        assertThat(report).contains("exact (as history): counts of 4 windows", "exact (analysts)", "20,000 accepted");
+    }
+
+    @Test
+    void ringsAndExportsAreExactThroughEveryInterface() throws Exception {
+        String report =
+                Bench.run(scratch, "reads --nodes 1 --preload 5000 --windows 500 --window 1s --links 512 --samples 20");
+
+        assertThat(report)
+                .contains("exact (HTTP): 132 pages", "exact (Java client): 132 pages", "exact (command line): 5 pages");
+    }
+
+    @Test
+    void aFileSentByTheIngestCommandIsExact() throws Exception {
+        String report = Bench.run(scratch, "ingest --nodes 1 --preload 5000 --windows 3 --links 5000");
+
+        assertThat(report).contains("all labels of every window", "15,000 rows accepted");
+    }
+}
