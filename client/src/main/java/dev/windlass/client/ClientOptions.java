@@ -23,7 +23,7 @@ public record ClientOptions(
         Duration patience,
         Consumer<String> onRetry) {
 
-    /** Returns 5 seconds for an attempt and 10 minutes of patience. */
+    /** Returns 4 seconds for an attempt and 10 minutes of patience. */
     public static ClientOptions defaults() {
         return new ClientOptions(null, null, Duration.ofSeconds(4), Duration.ofMinutes(10), _ -> {});
     }
@@ -31,14 +31,6 @@ public record ClientOptions(
     /** Sets the token and whom to trust. */
     public ClientOptions withLogin(Login login) {
         return new ClientOptions(login.token(), login.tls(), attemptTimeout, patience, onRetry);
-    }
-
-    public ClientOptions withToken(@Nullable String value) {
-        return new ClientOptions(value, tls, attemptTimeout, patience, onRetry);
-    }
-
-    public ClientOptions withTls(SSLContext value) {
-        return new ClientOptions(token, value, attemptTimeout, patience, onRetry);
     }
 
     public ClientOptions withAttemptTimeout(Duration value) {

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cluster",
         description = {
-            "Runs a cluster on this machine, with one process for each node.",
+            "Run a cluster on this machine, with one process for each node.",
             "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values."
         },
         sortOptions = false)

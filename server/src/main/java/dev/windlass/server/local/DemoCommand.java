@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 /** Shows a small cluster at work on generated traffic, and leaves nothing behind. */
 @Command(
         name = "demo",
-        description = "Runs a small cluster on generated payments traffic, and prints a line for each window.",
+        description = "Run a small cluster on generated payments traffic, and print a line for each window.",
         sortOptions = false)
 public final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 3;

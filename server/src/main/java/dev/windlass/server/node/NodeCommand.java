@@ -43,7 +43,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs one node until its process is ended. A node is crash-only: stopping it is the same as killing it. */
-@Command(name = "node", description = "Runs one node of a cluster.", sortOptions = false)
+@Command(name = "node", description = "Run one node of a cluster.", sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required options.
 public final class NodeCommand implements Callable<Integer> {
     public static final int DEFAULT_PORT = 7400;

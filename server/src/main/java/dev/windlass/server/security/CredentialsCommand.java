@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "credentials",
         description = {
-            "Makes a cluster's certificates and first tokens.",
+            "Make a cluster's certificates and first tokens.",
             "Run again on the same DIR, it keeps the authority and the tokens, and renews the named hosts' certificates."
         },
         sortOptions = false)
