@@ -13,7 +13,6 @@
   <description>The release archive.</description>
 
   <dependencies>
-    <!-- First, so that the libraries have the versions with which the server is tested. -->
     <dependency>
       <groupId>dev.windlass</groupId>
       <artifactId>windlass-server</artifactId>

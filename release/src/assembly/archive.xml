@@ -21,6 +21,18 @@
       <source>target/licenses/THIRD-PARTY.txt</source>
       <outputDirectory>licenses</outputDirectory>
     </file>
+    <file>
+      <source>../server/target/windlass-server-${project.version}.jar</source>
+      <outputDirectory>lib/server</outputDirectory>
+    </file>
+    <file>
+      <source>../bench/target/windlass-bench-${project.version}.jar</source>
+      <outputDirectory>lib/bench</outputDirectory>
+    </file>
+    <file>
+      <source>../checker/target/windlass-checker-${project.version}.jar</source>
+      <outputDirectory>lib/checker</outputDirectory>
+    </file>
   </files>
 
   <fileSets>
@@ -34,13 +46,22 @@
         <include>docs/**</include>
       </includes>
     </fileSet>
+    <!-- Each program has the class path with which it is tested. The checker's would change how a node logs. -->
+    <fileSet>
+      <directory>../server/target/lib</directory>
+      <outputDirectory>lib/server</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../bench/target/lib</directory>
+      <outputDirectory>lib/bench</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../checker/target/lib</directory>
+      <outputDirectory>lib/checker</outputDirectory>
+    </fileSet>
   </fileSets>
 
   <dependencySets>
-    <dependencySet>
-      <useProjectArtifact>false</useProjectArtifact>
-      <outputDirectory>lib</outputDirectory>
-    </dependencySet>
     <dependencySet>
       <useProjectArtifact>false</useProjectArtifact>
       <outputDirectory>licenses/${artifact.artifactId}-${artifact.version}</outputDirectory>

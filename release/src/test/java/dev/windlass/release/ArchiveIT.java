@@ -65,6 +65,7 @@ class ArchiveIT {
             run(client(address, "ingest", "ingest", "links.csv"));
 
             assertThat(run(client(address, "read", "labels")).lines()).containsExactlyInAnyOrderElementsOf(LABELS);
+            assertThat(log).content().as("BookKeeper's routine messages").doesNotContain("New ledger");
         } finally {
             node.destroyForcibly().waitFor();
         }
@@ -79,7 +80,7 @@ class ArchiveIT {
     @Test
     void namesTheLicenceOfEveryLibrary() throws IOException {
         List<String> notices = Files.readAllLines(home.resolve("licenses/THIRD-PARTY.txt"));
-        try (Stream<Path> jars = Files.list(home.resolve("lib"))) {
+        try (Stream<Path> jars = Files.find(home.resolve("lib"), 2, (_, file) -> file.isRegularFile())) {
             assertThat(jars.map(jar -> jar.getFileName().toString()).filter(jar -> !jar.startsWith("windlass-")))
                     .isNotEmpty()
                     .allSatisfy(jar ->
