@@ -26,6 +26,9 @@ final class Cutter {
     /** A loop that ends sooner is cheaper to run again than to save. */
     private static final long MIN_INTERVAL_MILLIS = 5_000;
 
+    /** About what one partition's cut costs the voters, who serve all partitions. It is the first guess at a cut's time. */
+    private static final long MILLIS_PER_PARTITION = 3;
+
     /** Keeps the time spent on cuts under a tenth. */
     private static final int INTERVAL_PER_CUT_MILLI = 10;
 
@@ -47,7 +50,7 @@ final class Cutter {
         this.window = window;
         this.loop = loop;
         this.logs = logs;
-        this.dueAt = node.fibers().now() + MIN_INTERVAL_MILLIS;
+        this.dueAt = node.fibers().now() + intervalAfter(MILLIS_PER_PARTITION * plan.owners().length);
     }
 
     /** Restores the loop from the plan's cut, if that is of this window. */
@@ -60,7 +63,7 @@ final class Cutter {
                             entry -> entry.getValue().readCut(cut, part -> loop.restore(entry.getKey(), part)));
             lineage.add(cut);
             lastCutBarriers = cut.barriers();
-            dueAt = node.fibers().now() + MIN_INTERVAL_MILLIS;
+            dueAt = node.fibers().now() + intervalAfter(MILLIS_PER_PARTITION * plan.owners().length);
         }
     }
 
@@ -104,6 +107,10 @@ final class Cutter {
         unrecorded = cut;
         lastCutBarriers = cut.barriers();
         long end = node.fibers().now();
-        dueAt = end + Math.max(MIN_INTERVAL_MILLIS, INTERVAL_PER_CUT_MILLI * (end - start));
+        dueAt = end + intervalAfter(end - start);
+    }
+
+    private static long intervalAfter(long cutMillis) {
+        return Math.max(MIN_INTERVAL_MILLIS, INTERVAL_PER_CUT_MILLI * cutMillis);
     }
 }
