@@ -1,5 +1,7 @@
 package dev.windlass.engine.fiber;
 
+import java.util.function.Supplier;
+
 /** Limits how many fibers are inside a stretch of code that waits. */
 public final class Permits {
     private final Signal released;
@@ -11,10 +13,17 @@ public final class Permits {
     }
 
     public void hold(Runnable action) {
+        call(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    public <T> T call(Supplier<T> action) {
         released.await(() -> free > 0);
         free--;
         try {
-            action.run();
+            return action.get();
         } finally {
             free++;
             released.raise();

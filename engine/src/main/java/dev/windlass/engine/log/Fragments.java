@@ -18,8 +18,8 @@ final class Fragments {
     private static final byte LAST = 1;
 
     private static final int READ_BYTES = 4 << 20;
-    private static final int MIN_READ_ENTRIES = 8;
-    private static final int MAX_READ_ENTRIES = 128;
+    private static final int MIN_READ_ENTRIES = 4;
+    private static final int MAX_READ_ENTRIES = 64;
 
     private Fragments() {}
 
@@ -54,10 +54,11 @@ final class Fragments {
                     "Ledger " + ledger.id() + " has only " + ledger.size() + " of its " + end + " entries");
         }
         List<byte[]> pieces = new ArrayList<>();
+        int largest = 1;
         CompletableFuture<List<byte[]>> next = readAhead(ledger, entry, end, MIN_READ_ENTRIES);
         while (entry < end) {
             List<byte[]> entries = fibers.await(next);
-            int largest = entries.stream().mapToInt(bytes -> bytes.length).max().orElseThrow();
+            largest = entries.stream().mapToInt(bytes -> bytes.length).reduce(largest, Math::max);
             next = readAhead(
                     ledger,
                     entry + entries.size(),

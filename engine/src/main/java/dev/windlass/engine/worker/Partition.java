@@ -46,10 +46,11 @@ final class Partition {
     /**
      * What the partitions of one node share.
      *
+     * @param restoring limits the states that are read at once, since each holds buffers outside the heap
      * @param tidying lets one partition at a time write a checkpoint
      * @param onChange told when what the node has to report may have changed
      */
-    record Shared(Admission admission, Permits preparing, Permits tidying, Runnable onChange) {}
+    record Shared(Admission admission, Permits restoring, Permits preparing, Permits tidying, Runnable onChange) {}
 
     Partition(NodeContext node, Shared shared, Plan plan, int number) {
         this.node = node;
@@ -129,7 +130,7 @@ final class Partition {
                         number,
                         node.settings().partitions(),
                         node.platform().scratch()));
-                return StateLog.restore(node, journal, created.getFirst(), base);
+                return shared.restoring().call(() -> StateLog.restore(node, journal, created.getFirst(), base));
             });
             keepTidy(log::tidy);
         } finally {

@@ -65,6 +65,7 @@ public final class Worker {
         this.pace = new Pace(node.fibers(), node.platform().scheduler());
         this.shared = new Partition.Shared(
                 admission,
+                new Permits(node.fibers(), node.platform().scheduler().cores() + 1),
                 new Permits(node.fibers(), node.platform().scheduler().cores()),
                 new Permits(node.fibers(), 1),
                 this::noteChange);
