@@ -44,3 +44,21 @@ A voter, probably ZooKeeper's leader, was killed a second before a window's end,
 | run the window again | 3.3 s |
 
 More partitions would shorten the second step, and double the ledgers. That was not tried.
+
+## A returning node was killed by the kernel
+
+In the second full-size run, both voters that were killed on purpose died again half a minute after they returned, and took two
+windows to 16.2 and 18.5 s. The kernel had killed one at 3.7 GB, with a heap of 2.2 GB. Native memory tracking on a further
+restart showed 676 MB of direct buffers, and rising, while it restored eight partitions at once. Each read up to 128 entries
+ahead, sized by the last few entries only, and an entry may be 1 MiB. Reads are now sized by the largest entry so far, and a node
+restores one more state at a time than it has cores. That has not been measured at full size.
+
+The same run's preload took twice as long as the first's. The machines showed 25% of stolen time, which may be all of it. We
+also suspect cuts, which start after 5 s and cost three metadata writes for each of 1,600 partitions, so the first cut now
+waits 30 ms for each partition. That guess is not confirmed.
+
+## Exporting everything at once did not finish
+
+200 exports of 11 million labels each, one from each node, had not finished after four minutes. Each page of an export follows its
+accounts to their roots, which asks all 200 nodes for a few rows each. Nodes were also dying meanwhile, and a broken export starts
+again. We did not separate the two.
