@@ -40,3 +40,10 @@ published, so a roll-back now stops there.
 No test caught an owner that answers before it has the asker's plan. Cutting a node off and letting it report once did not
 work: it was never admitted again. Pausing it does. It wakes, answers the directives that were waiting, is given its old
 partition, and hears nothing more. Without the check it serves window 1 from its state of window 0.
+
+## What more seeds found
+
+- Seed 6707 stalled behind a slow node. The text of a failed attempt stays until the next publication, and the rule for slow
+  nodes took it to mean that no window was waiting. It now asks whether a retry is pending.
+- Seed 14376, the only failure among 10,001 to 22,000, is **not fixed**. The coordinator is cut off for up to 2.5 s, again and
+  again for ever. It was never replaced or dropped, and the published window moved on three times in 69 s.
