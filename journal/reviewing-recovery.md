@@ -45,5 +45,7 @@ partition, and hears nothing more. Without the check it serves window 1 from its
 
 - Seed 6707 stalled behind a slow node. The text of a failed attempt stays until the next publication, and the rule for slow
   nodes took it to mean that no window was waiting. It now asks whether a retry is pending.
-- Seed 14376, the only failure among 10,001 to 22,000, is **not fixed**. The coordinator is cut off for up to 2.5 s, again and
-  again for ever. It was never replaced or dropped, and the published window moved on three times in 69 s.
+- Seed 14376, the only failure among 10,001 to 22,000, showed a stall. The coordinator is cut off for up to 2.5 s, again and
+  again for ever. It was never replaced or dropped, and the published window moved on three times in 69 s. Its own cuts looked to it like
+  a starved cluster, which made everybody more patient. It now resigns when all others have fallen silent together four
+  times in 30 s, and that seed is a test.

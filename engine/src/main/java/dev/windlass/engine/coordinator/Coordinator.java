@@ -51,6 +51,7 @@ final class Coordinator {
     private final Fibers fibers;
     private final Cell<Control> cell;
     private final Roster roster;
+    private final CutOffs cutOffs;
     private final Herald herald;
     private final SlowNodes slowNodes;
     private final Membership membership;
@@ -78,6 +79,7 @@ final class Coordinator {
         this.cell = cell;
         this.wroteAt = claimedAt;
         this.roster = new Roster(fibers, node.settings().nodes(), predecessor, patience);
+        this.cutOffs = new CutOffs(roster, node.id());
         this.committer = new Committer(node, roster);
         this.herald =
                 new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
@@ -97,6 +99,9 @@ final class Coordinator {
             while (roster.round() - lastMajorityRound < RESIGN_AFTER_ROUNDS) {
                 if (isTooSlowForOffice()) {
                     return "it is far slower than the other nodes";
+                }
+                if (cutOffs.areFrequent()) {
+                    return "its network fails again and again";
                 }
                 hasNews = false;
                 decide();
@@ -331,6 +336,7 @@ final class Coordinator {
         while (true) {
             if (fibers.now() - wroteAt < SILENT_AFTER_MILLIS) {
                 roster.startRound();
+                cutOffs.startRound();
                 slowNodes.startRound(windowsWait());
                 herald.announce();
                 lastMajorityRound = roster.hearsMajorityOfVoters() ? roster.round() : lastMajorityRound;

@@ -128,6 +128,10 @@ final class Roster {
                         .allMatch(member -> current(member, plan).filter(test).isPresent());
     }
 
+    int silentRounds(int node) {
+        return entries[node].silentRounds;
+    }
+
     long heardAt(int node) {
         return entries[node].heardAt;
     }

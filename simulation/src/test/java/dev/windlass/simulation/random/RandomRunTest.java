@@ -28,6 +28,11 @@ class RandomRunTest {
     }
 
     @Test
+    void aCoordinatorWhoseNetworkKeepsFailingMakesWay() {
+        assertThat(new RandomRun(new World(14_376)).run().faults()).isPositive();
+    }
+
+    @Test
     void aSeedReplaysExactlyWhileOthersRunBesideIt() {
         long[] first = traceHashes();
 
