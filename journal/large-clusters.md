@@ -62,3 +62,10 @@ waits 30 ms for each partition. That guess is not confirmed.
 200 exports of 11 million labels each, one from each node, had not finished after four minutes. Each page of an export follows its
 accounts to their roots, which asks all 200 nodes for a few rows each. Nodes were also dying meanwhile, and a broken export starts
 again. We did not separate the two.
+
+## 1,000 nodes run, slowly
+
+With both changes the third attempt started in 50 s and ran ten windows, all exact. The slow-node rule still dropped one to five
+nodes three times during the preload. Quiet windows took 8.5 to 12.4 s against a target of 5 s: about 400 ms for each superstep,
+with five JVMs and their tunnel on each core. Nothing has been profiled at this size. Fewer supersteps for a small pass, or one
+connection for each machine, are the next things to try.
