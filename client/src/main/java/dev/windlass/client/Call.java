@@ -22,6 +22,10 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         return new Call("DELETE", path, Map.of(), null, Duration.ZERO);
     }
 
+    static Call post(String path) {
+        return new Call("POST", path, Map.of(), null, Duration.ZERO);
+    }
+
     static Call postJson(String path, Object value) {
         return new Call(
                 "POST",

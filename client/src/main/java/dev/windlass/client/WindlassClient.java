@@ -87,6 +87,26 @@ public final class WindlassClient implements AutoCloseable {
         transport.json(Call.postJson("/v1/clock", Map.of("mode", "wall")), Object.class);
     }
 
+    /**
+     * Keeps the wall clock from closing the window of a time, and any later one, for a sender that is behind. Call it
+     * again to move the hold on or to renew it. It never moves back.
+     *
+     * @param name 1 to 128 ASCII letters, digits, - and _
+     * @param ttl when the hold expires, from 5 seconds to an hour
+     */
+    public void hold(String name, long time, Duration ttl) {
+        transport.json(Call.post(holdPath(name)).with("time", time).with("ttl", ttl.toMillis() + "ms"), Object.class);
+    }
+
+    /** Ends a hold, if there is one of that name. */
+    public void releaseHold(String name) {
+        transport.json(Call.delete(holdPath(name)), Object.class);
+    }
+
+    private static String holdPath(String name) {
+        return "/v1/holds/" + Call.escape(name);
+    }
+
     public Tokens tokens() {
         return new Tokens(transport);
     }

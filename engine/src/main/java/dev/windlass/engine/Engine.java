@@ -30,6 +30,16 @@ public interface Engine {
     void useWallClock();
 
     /**
+     * Keeps the wall clock from closing the window of {@code time}, and any later one, until the hold of this name is
+     * moved on, is released or expires. A hold never moves back, and reopens nothing. It outlasts any failure, and time
+     * without a coordinator does not count against {@code ttl}.
+     */
+    void hold(String name, long time, Duration ttl);
+
+    /** Ends a hold, if there is one of that name. */
+    void releaseHold(String name);
+
+    /**
      * Cancels the job, or lets it go on from the last published window. Cancelling drops the window that is running and
      * starts no other, while input is still accepted. It lasts as long as the coordinator does, so a restart ends it.
      */

@@ -78,6 +78,18 @@ public final class Node implements Engine {
     }
 
     @Override
+    public void hold(String name, long time, Duration ttl) {
+        fibers.enter(() -> context.router()
+                .callCoordinator(new CoordinatorCalls.Hold(name, time, ttl.toMillis()), Router.PATIENCE_MILLIS));
+    }
+
+    @Override
+    public void releaseHold(String name) {
+        fibers.enter(
+                () -> context.router().callCoordinator(new CoordinatorCalls.ReleaseHold(name), Router.PATIENCE_MILLIS));
+    }
+
+    @Override
     public void setCancelled(boolean cancelled) {
         fibers.enter(() ->
                 context.router().callCoordinator(new CoordinatorCalls.SetCancelled(cancelled), Router.PATIENCE_MILLIS));

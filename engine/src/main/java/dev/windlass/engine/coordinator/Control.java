@@ -22,12 +22,29 @@ record Control(
         Plan plan,
         Watermark watermark,
         History history,
-        Attachment.@Nullable Cut cut) {
+        Attachment.@Nullable Cut cut,
+        Holds holds) {
     static final String KEY = "control";
-    static final StoredFormat<Control> FORMAT = new StoredFormat<>("control record", Control.class, 1);
+    static final StoredFormat<Control> FORMAT = new StoredFormat<>("control record", Control.class, 2)
+            .orOlder(new StoredFormat<>("control record", Format1.class, 1), Format1::upgrade);
+
+    /** As release 0.1.0 stored it. */
+    record Format1(
+            long term,
+            int coordinator,
+            long aliveAt,
+            Plan plan,
+            Watermark watermark,
+            History history,
+            Attachment.@Nullable Cut cut) {
+        Control upgrade() {
+            return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, Holds.NONE);
+        }
+    }
 
     static Control initial(Shape shape, ClockMode clock) {
-        return new Control(0, -1, 0, Plan.none(shape), new Watermark(clock, 0, List.of()), History.EMPTY, null);
+        return new Control(
+                0, -1, 0, Plan.none(shape), new Watermark(clock, 0, List.of()), History.EMPTY, null, Holds.NONE);
     }
 
     long published() {
@@ -39,28 +56,41 @@ record Control(
     }
 
     Control claimedBy(int node) {
-        return new Control(term + 1, node, aliveAt, plan, watermark, history, cut);
+        return new Control(term + 1, node, aliveAt, plan, watermark, history, cut, holds);
     }
 
+    /** Holds age by at most a lease, so that neither an outage nor a jump of the clock uses them up. */
     Control withAliveAt(long time) {
-        return new Control(term, coordinator, time, plan, watermark, history, cut);
+        Holds older = holds.olderBy(Math.clamp(time - aliveAt, 0, Coordinator.LEASE_MILLIS));
+        return new Control(term, coordinator, time, plan, watermark, history, cut, older);
     }
 
     Control withPlan(Plan next) {
-        return new Control(term, coordinator, aliveAt, next, watermark, history, next.resume());
+        return new Control(term, coordinator, aliveAt, next, watermark, history, next.resume(), holds);
     }
 
     Control withWatermark(Watermark next) {
-        return new Control(term, coordinator, aliveAt, plan, next, history, cut);
+        return new Control(term, coordinator, aliveAt, plan, next, history, cut, holds);
     }
 
     Control withCut(Attachment.Cut next) {
-        return new Control(term, coordinator, aliveAt, plan, watermark, history, next);
+        return new Control(term, coordinator, aliveAt, plan, watermark, history, next, holds);
+    }
+
+    Control withHolds(Holds next) {
+        return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, next);
     }
 
     Control withHistory(History next) {
         Attachment.Cut stillNeeded = cut != null && cut.window() > next.published() ? cut : null;
         return new Control(
-                term, coordinator, aliveAt, plan, watermark.afterPublishing(next.published()), next, stillNeeded);
+                term,
+                coordinator,
+                aliveAt,
+                plan,
+                watermark.afterPublishing(next.published()),
+                next,
+                stillNeeded,
+                holds);
     }
 }

@@ -63,6 +63,7 @@ final class Coordinator {
     private Committer committer;
     private boolean hasNews;
     private boolean hasPlanned;
+    private long decisions;
     private long wroteAt;
     private long committedAt;
     private long lastMajorityRound;
@@ -105,6 +106,8 @@ final class Coordinator {
                 }
                 hasNews = false;
                 decide();
+                decisions++;
+                decided.raise();
                 news.await(() -> hasNews, Math.clamp(millisUntilDue(), 1, TICK_MILLIS));
             }
             return "it does not hear a majority of the voters";
@@ -139,6 +142,18 @@ final class Coordinator {
             wake();
             await(() -> done.test(cell.value(), roster), otherwise);
         }
+    }
+
+    /** Has a change stored whose effect cannot be told from the record, and waits until it is. */
+    void store(UnaryOperator<Control> change, String otherwise) {
+        long[] partOfDecision = {Long.MAX_VALUE};
+        propose(
+                control -> {
+                    partOfDecision[0] = decisions;
+                    return change.apply(control);
+                },
+                (_, _) -> decisions > partOfDecision[0],
+                otherwise);
     }
 
     /** Cancelling has the running attempt replaced, like one that failed, and gives its successor no batch. */
@@ -195,8 +210,11 @@ final class Coordinator {
     /** A window that waits for a failed attempt to be retried is not held up by any node, but the retry may be. */
     private boolean windowsWait() {
         Watermark watermark = cell.value().watermark();
-        long dueBelow =
-                watermark.clock() == ClockMode.MANUAL ? watermark.firstOpen() : wallCloser.firstNotDue(clusterTime());
+        long dueBelow = watermark.clock() == ClockMode.MANUAL
+                ? watermark.firstOpen()
+                : Math.min(
+                        wallCloser.firstNotDue(clusterTime()),
+                        cell.value().holds().firstHeld());
         return !cancelled
                 && retryAt == Long.MAX_VALUE
                 && (committer.batch() != null || cell.value().published() + 1 < dueBelow);
@@ -239,8 +257,10 @@ final class Coordinator {
             return control;
         }
         long time = clusterTime();
-        long below =
-                control.plan().epoch() == 0 ? wallCloser.firstNotDue(time) : wallCloser.closableBelow(control, time);
+        long below = control.plan().epoch() == 0
+                ? wallCloser.firstNotDue(time)
+                : Math.min(
+                        wallCloser.closableBelow(control, time), control.holds().firstHeld());
         return below > watermark.firstOpen()
                 ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, time))
                 : control;

@@ -137,9 +137,16 @@ record Diagnosis(
             return "Window " + window + " is open until the watermark reaches " + settings.startOf(window + 1);
         }
         long dueAt = settings.startOf(window + 1) + settings.grace().toMillis();
-        return clusterTime < dueAt
-                ? "Window " + window + " is open until " + dueAt
-                : "Window " + window + " is held open for input that an outage or push-back has delayed";
+        if (clusterTime < dueAt) {
+            return "Window " + window + " is open until " + dueAt;
+        }
+        return "Window " + window + " is held open "
+                + control.holds()
+                        .earliest()
+                        .filter(hold -> hold.firstOpen() <= window)
+                        .map(hold -> "by the hold '" + hold.name() + "', which expires in "
+                                + Math.ceilDiv(hold.leftMillis(), 1_000) + " s unless it is renewed")
+                        .orElse("for input that an outage or push-back has delayed");
     }
 
     /** Names the first member that is silent, or of which there is something to say. */

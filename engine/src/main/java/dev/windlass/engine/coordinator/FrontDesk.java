@@ -11,6 +11,7 @@ import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.wire.Rpc;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Answers the {@link CoordinatorCalls}, whenever this node is the coordinator. */
 final class FrontDesk {
@@ -34,6 +35,10 @@ final class FrontDesk {
         rpc.serve(CoordinatorCalls.ReadNextWithInput.class, request -> desk.nextWithInput(request.afterWindow()));
         rpc.serve(CoordinatorCalls.AdvanceWatermark.class, request -> desk.advanceWatermark(request.time()));
         rpc.serve(CoordinatorCalls.UseWallClock.class, _ -> desk.useWallClock());
+        rpc.serve(CoordinatorCalls.Hold.class, desk::hold);
+        rpc.serve(
+                CoordinatorCalls.ReleaseHold.class,
+                request -> desk.changeHolds(holds -> holds.without(request.name())));
         rpc.serve(CoordinatorCalls.SetCancelled.class, request -> {
             coordinator.get().setCancelled(request.cancelled());
             return new Request.Done();
@@ -94,6 +99,20 @@ final class FrontDesk {
                 (control, _) -> control.watermark().clock() == ClockMode.WALL,
                 "The change of clock is not stored yet");
         current.awaitAllInformed();
+        return new Request.Done();
+    }
+
+    private Request.Done hold(CoordinatorCalls.Hold request) {
+        Holds.Hold hold = new Holds.Hold(request.name(), settings.windowOf(request.time()), request.ttlMillis());
+        Request.Done done = changeHolds(holds -> holds.with(hold));
+        coordinator.get().readControl().holds().requireHas(hold.name());
+        return done;
+    }
+
+    private Request.Done changeHolds(UnaryOperator<Holds> change) {
+        coordinator
+                .get()
+                .store(control -> control.withHolds(change.apply(control.holds())), "The hold is not stored yet");
         return new Request.Done();
     }
 

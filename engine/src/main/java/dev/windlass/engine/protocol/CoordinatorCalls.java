@@ -27,6 +27,11 @@ public final class CoordinatorCalls {
 
     public record UseWallClock() implements Request<Request.Done> {}
 
+    /** Answered once the hold is stored. */
+    public record Hold(String name, long time, long ttlMillis) implements Request<Request.Done> {}
+
+    public record ReleaseHold(String name) implements Request<Request.Done> {}
+
     /** Cancelling is answered once a new plan has ended the running attempt. */
     public record SetCancelled(boolean cancelled) implements Request<Request.Done> {}
 

@@ -43,6 +43,16 @@ class StoredFormatTest {
     }
 
     @Test
+    void anOlderVersionIsUpgraded() {
+        StoredFormat<Span> first = new StoredFormat<>("cut", Span.class, 1);
+        StoredFormat<Attachment.Cut> second = new StoredFormat<>("cut", Attachment.Cut.class, 2)
+                .orOlder(first, span -> new Attachment.Cut(span.end(), 0, 0));
+
+        assertThat(second.decode(first.encode(new Span(1, 2)))).isEqualTo(new Attachment.Cut(2, 0, 0));
+        assertThat(second.decode(second.encode(new Attachment.Cut(3, 4, 5)))).isEqualTo(new Attachment.Cut(3, 4, 5));
+    }
+
+    @Test
     void aNewerVersionIsRefusedByName() {
         byte[] newer = new StoredFormat<>("span", Span.class, 2).encode(new Span(1, 2));
 

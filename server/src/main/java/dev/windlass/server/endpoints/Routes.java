@@ -48,6 +48,7 @@ public final class Routes {
         Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, heapBytes / 32);
 
         Control control = new Control(backend);
+        Holding holding = new Holding(backend);
         Windows windows = new Windows(backend);
         Accounts accounts = new Accounts(backend);
         Rings rings = new Rings(backend);
@@ -68,6 +69,8 @@ public final class Routes {
                 get("/v1/stores/{store}", READ, exports, jobs::export),
                 get("/v1/stores/{store}/entry", READ, reads, jobs::entry),
                 post("/v1/watermark", INGEST, controls, control::watermark),
+                post("/v1/holds/{name}", INGEST, controls, holding::hold),
+                new Route("DELETE", "/v1/holds/{name}", INGEST, controls, withProblems(holding::release)),
                 post("/v1/clock", ADMIN, controls, control::clock),
                 get("/v1/status", ANY_ROLE, controls, control::status),
                 get("/v1/windows/latest", ANY_ROLE, waits, windows::latest),

@@ -76,6 +76,16 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
+    public void hold(String name, long time, Duration ttl) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void releaseHold(String name) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void setCancelled(boolean cancelled) {
         throw new UnsupportedOperationException();
     }

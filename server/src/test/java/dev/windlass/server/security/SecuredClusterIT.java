@@ -68,6 +68,8 @@ class SecuredClusterIT {
         "POST, /v1/links, ingest",
         "POST, /v1/records, ingest",
         "POST, /v1/watermark, ingest",
+        "POST, /v1/holds/feed, ingest",
+        "DELETE, /v1/holds/feed, ingest",
         "POST, /v1/clock, admin",
         "POST, /v1/job/resume, admin",
         "GET, /v1/tokens, admin",

@@ -9,6 +9,7 @@ import dev.windlass.engine.Verdict;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.World;
+import java.time.Duration;
 import java.util.Optional;
 
 /** The calls that change a cluster, each checked as its answer arrives. They retry on any node until they have one. */
@@ -132,6 +133,20 @@ public final class Writer {
         watermark.requestWallClock();
         caller.insist(node -> caller.ask(node, "useWallClock", engine -> {
             engine.useWallClock();
+            return true;
+        }));
+    }
+
+    public void hold(String name, long time, Duration ttl) {
+        caller.insist(node -> caller.ask(node, "hold", engine -> {
+            engine.hold(name, time, ttl);
+            return true;
+        }));
+    }
+
+    public void releaseHold(String name) {
+        caller.insist(node -> caller.ask(node, "releaseHold", engine -> {
+            engine.releaseHold(name);
             return true;
         }));
     }

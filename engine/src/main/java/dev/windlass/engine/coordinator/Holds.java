@@ -1,0 +1,67 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.EngineException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What clients have asked the wall clock to leave open, because they still have input for it. */
+record Holds(List<Hold> all) {
+    static final Holds NONE = new Holds(List.of());
+
+    private static final int MAX_HOLDS = 100;
+
+    /**
+     * Keeps {@code firstOpen} and all later windows open.
+     *
+     * @param leftMillis runs down only while there is a coordinator, with which the client could have renewed it
+     */
+    record Hold(String name, long firstOpen, long leftMillis) {}
+
+    /** Returns the hold that keeps the most windows open. */
+    Optional<Hold> earliest() {
+        return all.stream().min(Comparator.comparingLong(Hold::firstOpen));
+    }
+
+    /** Returns the window before which no hold objects to closing. */
+    long firstHeld() {
+        return earliest().map(Hold::firstOpen).orElse(Long.MAX_VALUE);
+    }
+
+    /** Throws if {@link #with} has found no room for a hold. */
+    void requireHas(String name) {
+        if (find(name).isEmpty()) {
+            throw new EngineException(
+                    EngineException.Reason.OVERLOADED,
+                    "There are " + MAX_HOLDS + " holds already. Release one, or wait until one expires");
+        }
+    }
+
+    /** Adds or renews a hold if there is room. It never moves back, so clients may share one and calls may be delayed. */
+    Holds with(Hold wanted) {
+        if (all.size() >= MAX_HOLDS && find(wanted.name()).isEmpty()) {
+            return this;
+        }
+        long firstOpen = Math.max(
+                wanted.firstOpen(), find(wanted.name()).map(Hold::firstOpen).orElse(Long.MIN_VALUE));
+        Hold renewed = new Hold(wanted.name(), firstOpen, wanted.leftMillis());
+        return new Holds(Stream.concat(without(wanted.name()).all.stream(), Stream.of(renewed))
+                .toList());
+    }
+
+    Holds without(String name) {
+        return new Holds(all.stream().filter(hold -> !hold.name().equals(name)).toList());
+    }
+
+    Holds olderBy(long millis) {
+        return new Holds(all.stream()
+                .filter(hold -> hold.leftMillis() > millis)
+                .map(hold -> new Hold(hold.name(), hold.firstOpen(), hold.leftMillis() - millis))
+                .toList());
+    }
+
+    private Optional<Hold> find(String name) {
+        return all.stream().filter(hold -> hold.name().equals(name)).findFirst();
+    }
+}

@@ -1,0 +1,92 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.WindowSummary;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
+
+/** A client keeps windows open on the wall clock. */
+class HoldTest {
+    private static final Duration TTL = Duration.ofMinutes(1);
+
+    private final Scenario s = new Scenario(1);
+
+    @Test
+    void aHoldOutlastsItsCoordinatorIsNamedAndCountsAsLag() {
+        holdingFrom(time -> {
+            s.crash(s.cluster.process(s.clients.status().coordinator()), 1_000);
+            s.world.sleep(30_000);
+            assertThat(s.clients.status().blockedBy()).contains("Window " + windowOf(time), "hold 'feed'");
+            assertThat(s.clients.writer().submitAt(time).accepts(time)).isTrue();
+
+            s.clients.writer().hold("feed", time + 5_000, TTL);
+            s.clients.writer().hold("feed", time, TTL);
+            s.world.sleep(2_000);
+
+            assertThat(s.clients.status().published()).isEqualTo(windowOf(time) + 4);
+            WindowSummary summary = s.cluster.engine(0).summary(windowOf(time), Duration.ZERO);
+            assertThat(summary.publishedAt() - summary.dueAt()).isGreaterThan(28_000);
+        });
+    }
+
+    @Test
+    void aHoldThatIsNotRenewedExpiresThoughCoordinatorsChange() {
+        holdingFrom(time -> {
+            s.world.sleep(30_000);
+            s.crash(s.cluster.process(s.clients.status().coordinator()), 1_000);
+            s.world.sleep(28_000);
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(windowOf(time));
+
+            s.world.sleep(7_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @Test
+    void anOutageDoesNotUseAHoldUp() {
+        holdingFrom(time -> {
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 120_000));
+            s.world.sleep(160_000);
+
+            assertThat(s.clients.writer().submitAt(time).accepts(time)).isTrue();
+        });
+    }
+
+    @Test
+    void theEarliestHoldCountsUntilItIsReleased() {
+        holdingFrom(time -> {
+            s.clients.writer().hold("other", time + 3_000, TTL);
+            s.world.sleep(10_000);
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(windowOf(time));
+
+            s.clients.writer().releaseHold("feed");
+            s.world.sleep(1_000);
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(windowOf(time) + 3);
+
+            s.clients.writer().releaseHold("other");
+            s.world.sleep(1_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    private void holdingFrom(LongConsumer script) {
+        s.clock = ClockMode.WALL;
+        s.run(() -> {
+            long time = s.clients.watermark().now();
+            s.clients.writer().hold("feed", time, TTL);
+            script.accept(time);
+        });
+    }
+
+    private void assertThatWindowsFollowTheClock() {
+        assertThat(s.clients.status().firstOpenWindow())
+                .isGreaterThanOrEqualTo(windowOf(s.clients.watermark().now()) - 2);
+    }
+
+    private long windowOf(long time) {
+        return s.cluster.settings().windowOf(time);
+    }
+}
