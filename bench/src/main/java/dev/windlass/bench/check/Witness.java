@@ -5,6 +5,7 @@ import dev.windlass.bench.http.LabelExport;
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.load.Plan;
 import dev.windlass.bench.load.Share;
+import dev.windlass.bench.load.Spelling;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.traffic.Link;
 import dev.windlass.traffic.Scramble;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 
 /**
  * Asks a cluster about published windows, and files its answers with an audit.
@@ -74,15 +74,17 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
                 new Tasks(Math.min(cluster.nodes().count(), Runtime.getRuntime().availableProcessors()))) {
             for (int part = share.index(); part < parts; part += share.of()) {
                 LabelExport export = new LabelExport(window.number(), part, parts);
-                tasks.start(() -> digests.add(export.read(cluster.nodes(), this::digest)));
+                tasks.start(() -> digests.add(digest(export)));
             }
             tasks.awaitAll();
         }
         return digests.stream().reduce(Digest.EMPTY, Digest::plus);
     }
 
-    private Digest digest(Stream<String> rows) {
-        return rows.reduce(Digest.EMPTY, this::plusRow, Digest::plus);
+    private Digest digest(LabelExport export) throws InterruptedException {
+        return plan.spelling() == Spelling.INTEGER
+                ? export.readBytes(cluster.nodes(), IntegerLabels::digest)
+                : export.read(cluster.nodes(), rows -> rows.reduce(Digest.EMPTY, this::plusRow, Digest::plus));
     }
 
     private Digest plusRow(Digest digest, String row) {

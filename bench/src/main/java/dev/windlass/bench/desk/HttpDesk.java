@@ -1,6 +1,7 @@
 package dev.windlass.bench.desk;
 
 import dev.windlass.bench.check.Digest;
+import dev.windlass.bench.check.IntegerLabels;
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.http.LabelExport;
 import dev.windlass.client.WindowReader;

@@ -1,6 +1,7 @@
 package dev.windlass.bench.desk;
 
 import dev.windlass.bench.check.Digest;
+import dev.windlass.bench.check.IntegerLabels;
 import dev.windlass.bench.http.BodyReader;
 import dev.windlass.bench.http.RequestFailure;
 import java.io.IOException;

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** One part of a window's labels. */
+/** One part of a window's labels. Part I is first asked of node I, which holds it if there is one for each node. */
 public record LabelExport(long window, int part, int parts) {
     private static final int BUFFER_CHARS = 1 << 16;
 
@@ -29,7 +29,7 @@ public record LabelExport(long window, int part, int parts) {
     /** The same, from the bytes after the header. */
     public <T> T readBytes(Nodes nodes, BodyReader<T> reducer) throws InterruptedException {
         String path = "/v1/labels?window=" + window + "&part=" + part + "&of=" + parts;
-        return nodes.untilAnswered(path, node -> {
+        return nodes.untilAnswered(path, part, node -> {
             HttpResponse<InputStream> response = nodes.send(
                     HttpRequest.newBuilder(node.resolve(path)).timeout(nodes.patience()), BodyHandlers.ofInputStream());
             // A request's time-out ends with the reply's headers, and a body may stall too.

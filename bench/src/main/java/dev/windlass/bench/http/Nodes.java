@@ -49,9 +49,13 @@ public final class Nodes implements AutoCloseable {
     }
 
     <T> T untilAnswered(String call, Attempt<T> attempt) throws InterruptedException {
+        return untilAnswered(call, turn.getAndIncrement(), attempt);
+    }
+
+    <T> T untilAnswered(String call, int firstNode, Attempt<T> attempt) throws InterruptedException {
         long startNanos = System.nanoTime();
         Duration pause = FIRST_PAUSE;
-        for (int node = turn.getAndIncrement(); ; node++) {
+        for (int node = firstNode; ; node++) {
             URI url = urls.get(Math.floorMod(node, urls.size()));
             try {
                 return attempt.on(url);

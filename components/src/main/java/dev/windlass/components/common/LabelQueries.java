@@ -18,13 +18,15 @@ public final class LabelQueries {
     /** With the longest ids, a page is under 5 MB. */
     public static final int PAGE_ROWS = 32_768;
 
+    private static final int PREFETCH_ROWS = 128;
+
     /** From (id, number) to (number, address, parent), for the accounts that exist. */
     final Query find = new Query("find", Routing.BY_KEY, this::find);
 
     /** From (address, number) to (label, number, size) for a root, and to (parent, number, 0) for any other. */
     final Query climb = new Query("climb", Routing.BY_ADDRESS, this::climb);
 
-    /** From (partition and offset, part, parts) to a page of (id, parent). */
+    /** From (partition and offset, slice, slices) to a page of (id, parent). */
     final Query page = new Query("page", Routing.BY_ADDRESS, this::page);
 
     private final AccountLayout layout;
@@ -55,7 +57,11 @@ public final class LabelQueries {
         TableView accounts = state.table(layout.table());
         TableView labelTexts = state.table(AccountLayout.LABEL_TEXTS);
         Rows answer = new Rows(3, request.size());
+        long[] loaded = new long[PREFETCH_ROWS];
         for (int row = 0; row < request.size(); row++) {
+            if (row % PREFETCH_ROWS == 0) {
+                prefetch(accounts, request, row, loaded);
+            }
             int slot = Keys.addressIndex(request.get(row, 0));
             long parent = layout.parent(accounts, state.partition(), slot);
             if (parent == request.get(row, 0)) {
@@ -69,12 +75,20 @@ public final class LabelQueries {
         return answer;
     }
 
+    /** Loads the next accounts with no branch on their values, so that the cache misses overlap. */
+    private static void prefetch(TableView accounts, Rows request, int from, long[] loaded) {
+        for (int row = from; row < Math.min(from + PREFETCH_ROWS, request.size()); row++) {
+            int slot = Keys.addressIndex(request.get(row, 0));
+            loaded[row - from] = accounts.get(slot, 0) + accounts.get(slot, accounts.width() - 1);
+        }
+    }
+
     private Rows page(Rows request, PartitionView state) {
         TableView accounts = state.table(layout.table());
-        long part = request.get(0, 1);
-        long parts = request.get(0, 2);
-        int from = (int) (accounts.size() * part / parts) + Keys.addressIndex(request.get(0, 0));
-        int to = (int) Math.min(accounts.size() * (part + 1) / parts, from + PAGE_ROWS);
+        long slice = request.get(0, 1);
+        long slices = request.get(0, 2);
+        int from = (int) (accounts.size() * slice / slices) + Keys.addressIndex(request.get(0, 0));
+        int to = (int) Math.min(accounts.size() * (slice + 1) / slices, from + PAGE_ROWS);
         Rows answer = new Rows(2, to - from);
         for (int slot = from; slot < to; slot++) {
             answer.set(

@@ -5,7 +5,16 @@ import dev.windlass.api.Rows;
 
 /** A list of {@link AccountId}s in flat arrays. */
 public final class AccountIds {
-    private final Rows rows = new Rows(1);
+    private final Rows rows;
+
+    public AccountIds() {
+        rows = new Rows(1);
+    }
+
+    /** Creates an empty list with room for {@code capacity} ids. */
+    public AccountIds(int capacity) {
+        rows = new Rows(1, capacity);
+    }
 
     public static AccountIds of(AccountId... ids) {
         AccountIds list = new AccountIds();

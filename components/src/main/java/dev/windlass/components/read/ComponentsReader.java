@@ -2,6 +2,7 @@ package dev.windlass.components.read;
 
 import dev.windlass.components.link.AccountIds;
 import java.util.Iterator;
+import java.util.List;
 
 /** Reads the components of one published window. Calls block, and pass on whatever the window throws. */
 public interface ComponentsReader {
@@ -15,7 +16,13 @@ public interface ComponentsReader {
 
     /**
      * Returns one of {@code parts} disjoint shares of all accounts, numbered from 0, in any order. Each page is fetched
-     * when it is asked for, holds a few megabytes at most, and may be empty.
+     * when it is asked for, holds a few megabytes, and may be empty.
      */
     Iterator<Labels> labels(int part, int parts);
+
+    /** Returns one of {@code parts} disjoint shares of all accounts, for reading on several threads. */
+    Export export(int part, int parts);
+
+    /** Streams of pages that make up a share, and about how many rows they work on at a time together. */
+    record Export(List<Iterator<Labels>> streams, int rowsAtOnce) {}
 }

@@ -33,11 +33,15 @@ public abstract class RoutedWindow implements PublishedWindow {
 
     @Override
     public final List<Rows> ask(Query query, Rows request) {
+        int[] counts = new int[partitions];
+        for (int row = 0; row < request.size(); row++) {
+            counts[query.routing().partitionOf(request.get(row, 0), partitions)]++;
+        }
         Rows[] shares = new Rows[partitions];
         for (int row = 0; row < request.size(); row++) {
             int partition = query.routing().partitionOf(request.get(row, 0), partitions);
             if (shares[partition] == null) {
-                shares[partition] = new Rows(request.width());
+                shares[partition] = new Rows(request.width(), counts[partition]);
             }
             shares[partition].addCopy(request, row);
         }

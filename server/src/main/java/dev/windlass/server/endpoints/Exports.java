@@ -12,17 +12,11 @@ import dev.windlass.server.text.CsvWriter;
 import dev.windlass.server.text.LabelsCsv;
 import dev.windlass.server.text.Numbers;
 import java.io.OutputStream;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Streams CSV, fetching pages only as fast as the client takes them. */
 record Exports(Backend backend) {
     private static final int MAX_PARTS = 65_536;
-
-    /** A page of labels takes several rounds of questions, and far longer to fetch than to write. */
-    private static final int SHARES_AT_ONCE = 4;
 
     void labels(Call call, Reply reply) {
         Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
@@ -31,12 +25,8 @@ record Exports(Backend backend) {
             throw Problem.badRequest("The parameters 'part' and 'of' go together");
         }
         long window = backend.windowFor(call);
-        ComponentsReader reader = backend.reader(window);
-        int of = parts.orElse(1);
-        List<Iterator<Labels>> shares = IntStream.range(0, SHARES_AT_ONCE)
-                .mapToObj(share -> reader.labels(part.orElse(0) * SHARES_AT_ONCE + share, of * SHARES_AT_ONCE))
-                .toList();
-        try (ReadAhead<Labels> pages = new ReadAhead<>(shares)) {
+        ComponentsReader.Export export = backend.reader(window).export(part.orElse(0), parts.orElse(1));
+        try (ReadAhead<Labels> pages = new ReadAhead<>(export.streams())) {
             LabelsCsv.write(pages, csvOf(window, reply));
         }
     }

@@ -2,7 +2,6 @@ package dev.windlass.components.contraction.query;
 
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.PublishedWindow;
-import dev.windlass.api.Rows;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.common.LabelReader;
 import dev.windlass.components.contraction.store.Forest;
@@ -55,12 +54,7 @@ public final class ForestReader extends LabelReader implements RingReader {
 
     @Override
     public Iterator<Labels> merges() {
-        return new Pages(WindowMerges.CHANGED_ROOTS, 0, 1) {
-            @Override
-            protected Labels convert(Rows page) {
-                return WindowMerges.withoutKeptLabels(page, label(page));
-            }
-        };
+        return label(WindowMerges.CHANGED_ROOTS, WindowMerges::hasChanged);
     }
 
     @Override

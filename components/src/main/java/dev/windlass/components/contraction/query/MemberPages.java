@@ -2,7 +2,7 @@ package dev.windlass.components.contraction.query;
 
 import dev.windlass.api.Keys;
 import dev.windlass.api.PublishedWindow;
-import dev.windlass.components.common.Roots.Root;
+import dev.windlass.components.common.Root;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.RingReader.Members;
 import java.nio.ByteBuffer;

@@ -9,7 +9,7 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
-import dev.windlass.components.common.Roots.Root;
+import dev.windlass.components.common.Root;
 import dev.windlass.components.contraction.query.Merges.Hook;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.MergeLog;

@@ -10,9 +10,6 @@ import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.link.AccountId;
-import dev.windlass.components.link.AccountIds;
-import dev.windlass.components.read.Labels;
-import java.util.Arrays;
 
 /** Finds the labels that a window changed. Only roots' rows are ever written, so they are among the rows it wrote. */
 final class WindowMerges {
@@ -21,20 +18,9 @@ final class WindowMerges {
 
     private WindowMerges() {}
 
-    /** Leaves out the old labels that are still labels. */
-    static Labels withoutKeptLabels(Rows page, Labels labelled) {
-        AccountIds oldLabels = new AccountIds();
-        AccountIds labels = new AccountIds();
-        long[] sizes = new long[page.size()];
-        for (int row = 0; row < page.size(); row++) {
-            if (page.get(row, 2) == 1
-                    || AccountId.compare(page, row, 0, labelled.labels().rows(), row, 0) != 0) {
-                sizes[labels.size()] = labelled.sizes()[row];
-                oldLabels.addFrom(page, row, 0);
-                labels.addFrom(labelled.labels().rows(), row, 0);
-            }
-        }
-        return new Labels(oldLabels, labels, Arrays.copyOf(sizes, labels.size()));
+    /** Tells whether a row is a new account, or an old label that is not its ring's label now. */
+    static boolean hasChanged(Rows rows, int row, Rows labels, int label) {
+        return rows.get(row, 2) == 1 || AccountId.compare(rows, row, 0, labels, label, 0) != 0;
     }
 
     private static Rows changedRoots(Rows request, PartitionView state) {

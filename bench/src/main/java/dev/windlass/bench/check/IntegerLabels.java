@@ -1,15 +1,14 @@
-package dev.windlass.bench.desk;
+package dev.windlass.bench.check;
 
-import dev.windlass.bench.check.Digest;
 import java.io.IOException;
 import java.io.InputStream;
 
 /** Digests {@code account,label} rows of integers straight from their bytes, so that the reader is not what is timed. */
-final class IntegerLabels {
+public final class IntegerLabels {
     private IntegerLabels() {}
 
     /** Any other text gives a digest that is wrong. */
-    static Digest digest(InputStream rows) throws IOException {
+    public static Digest digest(InputStream rows) throws IOException {
         Digest digest = Digest.EMPTY;
         byte[] buffer = new byte[1 << 16];
         long account = 0;

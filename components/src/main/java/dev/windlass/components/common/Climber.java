@@ -1,0 +1,59 @@
+package dev.windlass.components.common;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+
+/** Moves rows towards their roots, one level in each round of questions. A round asks about no address twice. */
+record Climber(PublishedWindow window, Query climb) {
+    /** The field of a climbing row that holds the address it has got to. The other fields are the caller's. */
+    static final int ADDRESS = 1;
+
+    /** The field of an answer that holds a root's size, and 0 for any other account. */
+    static final int SIZE = 2;
+
+    /** Takes a row whose address is a root, with an answer whose key is that root's label. */
+    interface Arrival {
+        void accept(Rows rows, int row, Rows answers, int answer);
+    }
+
+    void climbToRoots(Rows rows, Arrival arrival) {
+        Rows climbing = rows;
+        while (!climbing.isEmpty()) {
+            climbing = round(climbing, arrival);
+        }
+    }
+
+    /** Returns the rows that have further to go, with room for as many as were given. */
+    Rows round(Rows rows, Arrival arrival) {
+        Rows addresses = new Rows(1, rows.size());
+        for (int row = 0; row < rows.size(); row++) {
+            addresses.add(rows.get(row, ADDRESS));
+        }
+        KeyedRows request = new KeyedRows(2);
+        request.reserve(rows.size());
+        int[] questions = request.insertKeysOf(addresses);
+        for (int question = 0; question < request.size(); question++) {
+            request.set(question, 1, question);
+        }
+
+        Rows answers = new Rows(3, request.size());
+        window.ask(climb, request.rows()).forEach(share -> answers.addRange(share, 0, share.size()));
+        int[] answerTo = new int[answers.size()];
+        for (int answer = 0; answer < answers.size(); answer++) {
+            answerTo[(int) answers.get(answer, 1)] = answer;
+        }
+
+        Rows further = new Rows(rows.width(), rows.size());
+        for (int row = 0; row < rows.size(); row++) {
+            int answer = answerTo[questions[row]];
+            if (answers.get(answer, SIZE) == 0) {
+                further.set(further.addCopy(rows, row), ADDRESS, answers.get(answer, 0));
+            } else {
+                arrival.accept(rows, row, answers, answer);
+            }
+        }
+        return further;
+    }
+}

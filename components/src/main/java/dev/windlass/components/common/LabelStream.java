@@ -1,0 +1,87 @@
+package dev.windlass.components.common;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.read.Labels;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+
+/**
+ * Labels any number of rows in bounded memory, with few calls. A round costs a call to every node, however few rows it
+ * has, so every round is full: rows that have reached their roots leave, and new ones take their places.
+ */
+public final class LabelStream implements Iterator<Labels> {
+    /** Enough that a call's rows cost more than the call. */
+    private static final int ROWS_PER_PARTITION = 256;
+
+    /** As many as stay in a core's cache. */
+    private static final int MIN_ROWS = 1 << 15;
+
+    private static final int MAX_ROWS = 1 << 19;
+
+    /** Rounds of longer ids have fewer rows. */
+    private static final int BYTES_PER_ROW = 16;
+
+    private final Climber climber;
+    private final Iterator<Rows> pages;
+    private final Filter filter;
+    private final long roundBytes;
+    private Rows climbing = new Rows(1);
+
+    /** Decides on a row, given another whose key is its label. */
+    public interface Filter {
+        boolean keeps(Rows rows, int row, Rows labels, int label);
+    }
+
+    /** The pages' rows start with an id and any address in its component. */
+    LabelStream(Climber climber, Iterator<Rows> pages, Filter filter) {
+        this.climber = climber;
+        this.pages = pages;
+        this.filter = filter;
+        this.roundBytes = (long) BYTES_PER_ROW * roundRows(climber.window().partitions());
+    }
+
+    static int roundRows(int partitions) {
+        return Math.clamp((long) ROWS_PER_PARTITION * partitions, MIN_ROWS, MAX_ROWS);
+    }
+
+    /** Returns how many streams together have no more rows than the largest round. */
+    static int fitting(int partitions) {
+        return MAX_ROWS / roundRows(partitions);
+    }
+
+    @Override
+    public boolean hasNext() {
+        return pages.hasNext() || !climbing.isEmpty();
+    }
+
+    @Override
+    public Labels next() {
+        if (!hasNext()) {
+            throw new NoSuchElementException();
+        }
+        fill();
+        AccountIds accounts = new AccountIds(climbing.size());
+        AccountIds labels = new AccountIds(climbing.size());
+        long[] sizes = new long[climbing.size()];
+        climbing = climber.round(climbing, (rows, row, answers, answer) -> {
+            if (filter.keeps(rows, row, answers, answer)) {
+                sizes[accounts.size()] = answers.get(answer, Climber.SIZE);
+                accounts.addFrom(rows, row, 0);
+                labels.addFrom(answers, answer, 0);
+            }
+        });
+        return new Labels(accounts, labels, Arrays.copyOf(sizes, accounts.size()));
+    }
+
+    private void fill() {
+        while (pages.hasNext() && climbing.encodedBytes() < roundBytes) {
+            Rows page = pages.next();
+            if (climbing.isEmpty()) {
+                climbing = new Rows(page.width());
+            }
+            climbing.addRange(page, 0, page.size());
+        }
+    }
+}

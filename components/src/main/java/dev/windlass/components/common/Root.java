@@ -1,0 +1,6 @@
+package dev.windlass.components.common;
+
+import dev.windlass.components.link.AccountId;
+
+/** The account that stands for a component. */
+public record Root(long address, AccountId label, long size) {}
