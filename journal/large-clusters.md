@@ -69,3 +69,10 @@ With both changes the third attempt started in 50 s and ran ten windows, all exa
 nodes three times during the preload. Quiet windows took 8.5 to 12.4 s against a target of 5 s: about 400 ms for each superstep,
 with five JVMs and their tunnel on each core. Nothing has been profiled at this size. Fewer supersteps for a small pass, or one
 connection for each machine, are the next things to try.
+
+## Complaints do not arrive together
+
+The rule that waits out widespread complaints had no test at first. The first one, 7 broken links among 20 simulated nodes,
+failed on all three seeds. The first complaint to arrive looked like one broken link and cost a member. Worse, when the
+links healed, the count fell through "four" on its way to none, and up to four members were dropped at the very moment that
+all was well. Complaints now count only after a second, and stay widespread for a second after they last were.

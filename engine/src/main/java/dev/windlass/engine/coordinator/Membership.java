@@ -33,6 +33,9 @@ final class Membership {
 
     private static final long WIDESPREAD_WAIT_MILLIS = 60_000;
 
+    /** The complaints of one congestion come and go within this time of each other. The first and last look like few. */
+    private static final long COMPLAINTS_SETTLE_MILLIS = 1_000;
+
     private static final long FIRST_BAN_MILLIS = 1_000;
     private static final int MAX_BAN_DOUBLINGS = 5;
     private static final long FORGIVEN_AFTER_MILLIS = 60_000;
@@ -44,7 +47,8 @@ final class Membership {
     private final Roster roster;
     private final SlowNodes slowNodes;
     private final Map<Integer, Ban> bans = new TreeMap<>();
-    private long widespreadSince = Long.MAX_VALUE;
+    private long complaintsSince = Long.MAX_VALUE;
+    private long widespreadUntil;
     private long nextStuckAt;
     private long joinersWaitingSince = Long.MAX_VALUE;
 
@@ -146,8 +150,12 @@ final class Membership {
         long dropped = members.stream()
                 .filter(member -> !able.containsKey(member.node()))
                 .count();
-        widespreadSince = dropped > WIDESPREAD_MEMBERS ? Math.min(widespreadSince, fibers.now()) : Long.MAX_VALUE;
-        if (dropped > WIDESPREAD_MEMBERS && fibers.now() - widespreadSince < WIDESPREAD_WAIT_MILLIS) {
+        long now = fibers.now();
+        complaintsSince = dropped > 0 ? Math.min(complaintsSince, now) : Long.MAX_VALUE;
+        if (dropped > WIDESPREAD_MEMBERS) {
+            widespreadUntil = now + COMPLAINTS_SETTLE_MILLIS;
+        }
+        if (now - complaintsSince < (now < widespreadUntil ? WIDESPREAD_WAIT_MILLIS : COMPLAINTS_SETTLE_MILLIS)) {
             members.forEach(member -> able.put(member.node(), member));
         }
     }
