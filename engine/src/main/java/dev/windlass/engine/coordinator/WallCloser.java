@@ -10,20 +10,16 @@ import java.util.List;
  * Closes windows on the wall clock, without letting an outage of ours make a client's input late.
  *
  * <p>A window closes once ingest has been up for the whole grace since its end. After an outage it also stays open until
- * clients have had time to retry, and for as long as its input still streams in. Just before closing, every member is
- * asked once more, since a death in the last moments has not been noticed yet.
+ * clients have had time to retry, for as long as its input still streams in, and while that may be stuck in {@link
+ * SilentNodes}. Just before closing, every member is asked once more, since a death in the last moments has not been
+ * noticed yet.
  */
 final class WallCloser {
     /** A member or a coordinator that is silent for longer counts as an outage. */
     private static final long SILENCE_MILLIS = 1_000;
 
     /** Covers the second for which clients are told to wait, and the retry itself. */
-    private static final long RETRY_MILLIS = 2_000;
-
-    /** The least grace while a node is silent. It covers a client's time-out of 4 s there, and its retry elsewhere. */
-    private static final long STUCK_REQUEST_MILLIS = 5_000;
-
-    private static final long AVOIDED_AFTER_MILLIS = 60_000;
+    static final long RETRY_MILLIS = 2_000;
 
     /** How long ingest may be up while a due window is kept open. */
     private static final long MAX_HOLD_MILLIS = 60_000;
@@ -38,9 +34,11 @@ final class WallCloser {
     private final Roster roster;
     private final Herald herald;
     private final Outages outages = new Outages();
+    private final SilentNodes silentNodes = new SilentNodes();
+    private final long tookOverAt;
+    private long predecessorAliveAt;
     private long lastLookAt;
     private long retriedBy;
-    private long stuckRequestsUntil;
     private long heldMillis;
     private boolean catchingUp;
     private boolean started;
@@ -52,7 +50,8 @@ final class WallCloser {
         this.settings = settings;
         this.roster = roster;
         this.herald = herald;
-        this.lastLookAt = fibers.now();
+        this.tookOverAt = fibers.now();
+        this.lastLookAt = tookOverAt;
     }
 
     /** Returns the first window that is not due to close at a time. */
@@ -67,6 +66,7 @@ final class WallCloser {
         if (!started) {
             // What the previous coordinator knew of outages is lost, so no open window is taken to have had its grace.
             started = true;
+            predecessorAliveAt = now - Math.max(0, clusterTime - control.aliveAt());
             noteOutage(now - Math.max(0, clusterTime - Math.min(control.aliveAt(), settings.startOf(firstOpen + 1))));
         }
         long due = firstNotDue(clusterTime);
@@ -98,9 +98,7 @@ final class WallCloser {
                 .mapToLong(member -> roster.heardAt(member.node()))
                 .reduce(lastLookAt, Math::min);
         lastLookAt = now;
-        if (roster.nodes().anyMatch(this::mayHoldRequests)) {
-            stuckRequestsUntil = now + STUCK_REQUEST_MILLIS;
-        }
+        roster.nodes().forEach(node -> lookAt(node, now));
         boolean allLive = plan.members().stream().allMatch(roster::isLive);
         if (now - lastSignOfLife > SILENCE_MILLIS || !allLive) {
             noteOutage(lastSignOfLife);
@@ -121,10 +119,13 @@ final class WallCloser {
         return true;
     }
 
-    /** Clients go on calling a node that has fallen silent, member or not, until they have learnt to avoid it. */
-    private boolean mayHoldRequests(int node) {
-        long silentMillis = fibers.now() - roster.heardAt(node);
-        return silentMillis > SILENCE_MILLIS && silentMillis < AVOIDED_AFTER_MILLIS;
+    /** A node that this coordinator has never heard may have fallen silent together with the last one. */
+    private void lookAt(int node, long now) {
+        long heardAt = roster.heardAt(node);
+        long silentSince = heardAt > tookOverAt ? heardAt : predecessorAliveAt;
+        if (now - heardAt > SILENCE_MILLIS) {
+            silentNodes.note(node, silentSince, now);
+        }
     }
 
     private void noteOutage(long from) {
@@ -138,9 +139,10 @@ final class WallCloser {
         if (now < retriedBy) {
             return Long.MIN_VALUE;
         }
-        long graceMillis = Math.max(settings.grace().toMillis(), now < stuckRequestsUntil ? STUCK_REQUEST_MILLIS : 0);
-        long graceServedBelow = settings.windowOf(clusterTime - (now - outages.upSince(now, graceMillis)));
-        return catchingUp ? Math.min(graceServedBelow, firstStreaming(plan)) : graceServedBelow;
+        long graceMillis = Math.max(settings.grace().toMillis(), silentNodes.minGraceMillis(now));
+        long allInUntil = Math.min(outages.upSince(now, graceMillis), silentNodes.stuckSince(now));
+        long completeBelow = settings.windowOf(clusterTime - (now - allInUntil));
+        return catchingUp ? Math.min(completeBelow, firstStreaming(plan)) : completeBelow;
     }
 
     /** Returns the first window that, with those before it, gets more than a trickle of what is arriving. */

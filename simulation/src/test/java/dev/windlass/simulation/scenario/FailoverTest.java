@@ -9,8 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** What a failure in every window costs in simulated time, which is all time-outs and hardly any work. */
 class FailoverTest {
@@ -39,7 +41,21 @@ class FailoverTest {
             """)
     void withANodeKilledOrPausedInEveryWindowNoRecordIsLateAndNoWaitExceeds15Seconds(
             int nodes, boolean kill, int graceSeconds, boolean retryAtRandom) {
-        Scenario s = new Scenario(nodes);
+        failInEveryWindow(new Scenario(nodes), nodes, kill, graceSeconds, retryAtRandom);
+    }
+
+    /** The hardest case: a request may meet the same paused node twice or more, and the grace is far shorter than that. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noRecordIsLateThoughItsClientRunsIntoThePausedNodeAgain(int seed) {
+        failInEveryWindow(new Scenario(seed), 5, false, 1, true);
+    }
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("seeds", 16));
+    }
+
+    private void failInEveryWindow(Scenario s, int nodes, boolean kill, int graceSeconds, boolean retryAtRandom) {
         s.nodes = nodes;
         s.partitions = 2 * nodes;
         s.clock = ClockMode.WALL;
