@@ -60,6 +60,9 @@ public interface Engine {
     /** Hands over the accepted records of a published window, in no particular order, on the calling thread. */
     void readInput(long window, Consumer<Rows> consumer);
 
+    /** Waits up to {@code limit} for a moment at which no loop runs, so that bulk work can give way to windows. */
+    default void awaitIdle(Duration limit) {}
+
     /** Returns how long this node has spent on its own turns in supersteps. The node with the most sets the pace. */
     long loopBusyMillis();
 

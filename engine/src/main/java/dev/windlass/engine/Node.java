@@ -126,6 +126,11 @@ public final class Node implements Engine {
     }
 
     @Override
+    public void awaitIdle(Duration limit) {
+        fibers.enter(() -> context.view().changed().await(() -> !context.view().isLooping(), limit.toMillis()));
+    }
+
+    @Override
     public long loopBusyMillis() {
         return worker.loopBusyMillis();
     }

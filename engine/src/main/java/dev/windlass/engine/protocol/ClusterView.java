@@ -25,6 +25,7 @@ public final class ClusterView {
     private Directive.Starvation starvation = Directive.Starvation.NONE;
     private long contactUntil = Long.MIN_VALUE;
     private long clusterTimeOffset;
+    private boolean looping;
 
     public ClusterView(Fibers fibers, Shape shape, ClockMode clock) {
         this.fibers = fibers;
@@ -42,6 +43,7 @@ public final class ClusterView {
         term = directive.term();
         sequence = directive.sequence();
         starvation = directive.starvation();
+        looping = directive.batch() != null;
         Directive.Authority authority = directive.authority();
         if (authority != null) {
             contactUntil = fibers.now() - authority.ageMillis() + CONTACT_MILLIS;
@@ -85,6 +87,11 @@ public final class ClusterView {
 
     public int coordinator() {
         return coordinator;
+    }
+
+    /** Tells whether the cluster is running a window's loop, or an early pass of it. */
+    public boolean isLooping() {
+        return looping;
     }
 
     public boolean isInContact() {

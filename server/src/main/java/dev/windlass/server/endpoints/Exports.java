@@ -12,11 +12,15 @@ import dev.windlass.server.text.CsvWriter;
 import dev.windlass.server.text.LabelsCsv;
 import dev.windlass.server.text.Numbers;
 import java.io.OutputStream;
+import java.util.Iterator;
 import java.util.Optional;
 
 /** Streams CSV, fetching pages only as fast as the client takes them. */
 record Exports(Backend backend) {
     private static final int MAX_PARTS = 65_536;
+
+    /** A row's questions and answers, in all the copies that one round makes of them. */
+    private static final int BYTES_PER_ROW_AT_ONCE = 200;
 
     void labels(Call call, Reply reply) {
         Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
@@ -26,14 +30,16 @@ record Exports(Backend backend) {
         }
         long window = backend.windowFor(call);
         ComponentsReader.Export export = backend.reader(window).export(part.orElse(0), parts.orElse(1));
-        try (ReadAhead<Labels> pages = new ReadAhead<>(export.streams())) {
+        call.reserve((long) export.rowsAtOnce() * BYTES_PER_ROW_AT_ONCE);
+        try (ReadAhead<Labels> pages =
+                new ReadAhead<>(export.streams().stream().map(this::givingWay).toList())) {
             LabelsCsv.write(pages, csvOf(window, reply));
         }
     }
 
     void merges(Call call, Reply reply) {
         long window = backend.windowInPath(call);
-        LabelsCsv.writeMerges(backend.ringReader(window).merges(), csvOf(window, reply));
+        LabelsCsv.writeMerges(givingWay(backend.ringReader(window).merges()), csvOf(window, reply));
     }
 
     void links(Call call, Reply reply) {
@@ -51,6 +57,10 @@ record Exports(Backend backend) {
             }
         });
         csv.flush();
+    }
+
+    private Iterator<Labels> givingWay(Iterator<Labels> pages) {
+        return new GivingWay<>(pages, backend.engine()::awaitIdle);
     }
 
     private static void writeEnd(LinkEnd end, Rows links, int row, CsvWriter csv) {

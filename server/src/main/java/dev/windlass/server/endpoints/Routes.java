@@ -26,8 +26,8 @@ public final class Routes {
     private static final int MAX_LIST_CALLS = 32;
     private static final int MAX_WATCHERS = 256;
 
-    /** An export holds several pages of a few megabytes, and all together should stay under a quarter of the heap. */
-    private static final long HEAP_BYTES_PER_EXPORT = 128 << 20;
+    /** All exports together should stay under a quarter of the heap. Those of a large cluster reserve more than this. */
+    private static final long BYTES_PER_EXPORT = 32 << 20;
 
     private static final int MIN_EXPORTS = 4;
     private static final int MAX_EXPORTS = 64;
@@ -42,7 +42,8 @@ public final class Routes {
         Lane controls = new Lane("status and clock calls", MAX_CONTROLS, CONTROL_BYTES);
         Lane pages = new Lane("files of the console", MAX_PAGES, 0);
         Lane waits = new Lane("calls that wait for windows", MAX_WAITS, 0);
-        Lane exports = new Lane("exports", Math.clamp(heapBytes / HEAP_BYTES_PER_EXPORT, MIN_EXPORTS, MAX_EXPORTS), 0);
+        int maxExports = Math.clamp(heapBytes / 4 / BYTES_PER_EXPORT, MIN_EXPORTS, MAX_EXPORTS);
+        Lane exports = new Lane("exports", maxExports, maxExports * BYTES_PER_EXPORT);
         Lane counts = new Lane("counts of busiest accounts", MAX_COUNTS, 0);
         Lane lists = new Lane("calls on lists of accounts", MAX_LIST_CALLS, heapBytes / 32);
         Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, heapBytes / 32);
