@@ -7,9 +7,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With a combiner, messages that agree in field 0 and in their bytes are folded together before they leave a node,
  * and again where they arrive. A partition then receives at most one of them.
+ *
+ * @param trailing whether the loop may end although messages were just sent here, and leave them to the {@link Finish}.
+ *     That saves the superstep that would only have kept them.
  */
 public record Channel(
-        String name, int width, Routing routing, @Nullable Combiner combiner) implements Declaration {
+        String name, int width, Routing routing, @Nullable Combiner combiner, boolean trailing) implements Declaration {
+    public Channel(String name, int width, Routing routing, @Nullable Combiner combiner) {
+        this(name, width, routing, combiner, false);
+    }
+
     public static Channel byKey(String name, int width) {
         return new Channel(name, width, Routing.BY_KEY, null);
     }
@@ -19,6 +26,10 @@ public record Channel(
     }
 
     public Channel combinedBy(Combiner combiner) {
-        return new Channel(name, width, routing, combiner);
+        return new Channel(name, width, routing, combiner, trailing);
+    }
+
+    public Channel asTrailing() {
+        return new Channel(name, width, routing, combiner, true);
     }
 }

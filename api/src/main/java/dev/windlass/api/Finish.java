@@ -1,6 +1,6 @@
 package dev.windlass.api;
 
-/** One partition's last turn in a loop. No message is left, and none can be sent. */
+/** One partition's last turn in a loop. Only {@linkplain Channel#trailing trailing} messages are left, and none can be sent. */
 public interface Finish extends LoopPhase {
     /** Passes rows to the stream that follows the loop. They must not be changed afterwards. */
     void emit(Rows rows);

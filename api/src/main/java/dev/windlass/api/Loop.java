@@ -6,7 +6,8 @@ package dev.windlass.api;
  * <p><b>Order.</b> The engine calls {@link #prepare} for each batch of input, then {@link #entry}, then {@link #step}
  * once for each further superstep, then {@link #finish}. Every partition gets every call, whether or not it has input
  * or messages. No partition starts a superstep before all have ended the previous one. The loop ends after a superstep
- * in which nobody sends a message or votes to continue. A window without any input runs no loop.
+ * in which nobody votes to continue or sends a message, other than a {@linkplain Channel#trailing trailing} one.
+ * A window without any input runs no loop.
  *
  * <p><b>Threads.</b> Calls on one instance never overlap, and each sees what the earlier ones did. They must not block.
  *

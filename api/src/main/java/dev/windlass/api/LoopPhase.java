@@ -8,6 +8,12 @@ public interface LoopPhase {
     /** Returns the batches that {@link Loop#prepare} was given, in the same order. They must not be changed. */
     List<Rows> input();
 
+    /**
+     * Returns the messages that the previous superstep sent to this partition, in batches that must not be changed. They
+     * can be read more than once, in the same order. Any that this call does not keep are gone.
+     */
+    Iterable<Rows> inbox(Channel channel);
+
     Table table(TableSpec spec);
 
     Archive archive(ArchiveSpec spec);

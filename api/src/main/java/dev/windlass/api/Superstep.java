@@ -8,12 +8,6 @@ public interface Superstep extends LoopPhase {
     /** Tells whether the limit on supersteps will fail the window if the loop does not end with this one. */
     boolean isLastAllowed();
 
-    /**
-     * Returns the messages that the previous superstep sent to this partition, in batches that must not be changed. They
-     * can be read more than once, in the same order. Any that this call does not keep are gone.
-     */
-    Iterable<Rows> inbox(Channel channel);
-
     Outbox outbox(Channel channel);
 
     /** Contributes to a value that every partition can read in the next superstep, or at the finish. */

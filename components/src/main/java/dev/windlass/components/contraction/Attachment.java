@@ -4,6 +4,7 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
@@ -17,7 +18,7 @@ import dev.windlass.components.link.AccountId;
  */
 final class Attachment {
     /** A survivor's address and the fields below, with the bytes of the label. */
-    static final Channel GROUPS = Channel.byAddress("groups", 5);
+    static final Channel GROUPS = Channel.byAddress("groups", 5).asTrailing();
 
     private static final int LABEL = 1;
     private static final int SIZE = 2;
@@ -38,13 +39,13 @@ final class Attachment {
 
     /** Attaches all hooks, each of which must point to its survivor. */
     void attach(Superstep step, Hooks hooks) {
-        Grouping bySurvivor = new Grouping(hooks.size(), hooks::pointer);
+        Grouping bySurvivor = new Grouping(hooks.size(), hooks::top);
         ForestWriter forest = new ForestWriter(step, context);
         Outbox survivors = step.outbox(GROUPS);
         Rows merges = new Rows(MergeLog.MERGES.width(), hooks.size());
         Rows labels = new Rows(GROUPS.width());
         for (int group = 0; group < bySurvivor.groups(); group++) {
-            long survivor = Handle.address(bySurvivor.key(group));
+            long survivor = bySurvivor.key(group);
             long firstMerge = forest.nextMerge();
             long size = 0;
             long largestPart = 0;
@@ -73,12 +74,13 @@ final class Attachment {
         hooks.dropRecords();
     }
 
-    void collect(Superstep step) {
-        step.inbox(GROUPS).forEach(batch -> received.addRange(batch, 0, batch.size()));
+    void collect(LoopPhase phase) {
+        phase.inbox(GROUPS).forEach(batch -> received.addRange(batch, 0, batch.size()));
     }
 
     /** Adds the groups to this partition's survivors. */
     void finish(Finish finish) {
+        collect(finish);
         Grouping bySurvivor = new Grouping(received.size(), row -> received.get(row, 0));
         ForestWriter forest = new ForestWriter(finish, context);
         Rows ownLabel = new Rows(1);

@@ -50,10 +50,10 @@ public final class Contraction implements Job {
     public void define(Dataflow flow) {
         flow.declare(Forest.ACCOUNTS, Forest.ARRIVALS, SizeIndex.SIZES, SizeIndex.ENTRIES);
         flow.declare(MergeLog.MERGES, MergeLog.GROUPS, MergeLog.FORMER_RINGS);
-        flow.declare(Intake.QUESTIONS, Intake.ANSWERS, Climb.QUESTIONS, Climb.ANSWERS);
-        flow.declare(Hooks.PROPOSALS, Attachment.GROUPS, ContractionLoop.OPEN_EDGES);
-        flow.declare(Remainder.EDGES, Remainder.TRACES, Remainder.TRACED_HOOKS, Remainder.SOLUTIONS);
-        flow.declare(Remainder.TRACES_SENT);
+        flow.declare(Intake.QUESTIONS, Intake.ANSWERS, EdgeRouter.QUESTIONS, EdgeRouter.ANSWERS, Hooks.PROPOSALS);
+        flow.declare(PointerJumping.QUESTIONS, PointerJumping.ANSWERS, Attachment.GROUPS);
+        flow.declare(Remainder.TRACES, Solver.EDGES, Solver.REPORTS, Solver.SOLUTIONS);
+        flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED);
         ForestReader.declareQueries(flow);
         flow.source(Link.FORMAT)
                 .window()

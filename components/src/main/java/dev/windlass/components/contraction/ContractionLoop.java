@@ -12,29 +12,38 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.SizeIndex;
 
 /**
- * One window of contraction.
+ * One pass of contraction. Its parts overlap, because on a large cluster a superstep costs more than its work.
  *
  * <ol>
- *   <li>The {@link Intake} turns links into edges between the trees that earlier windows left.
- *   <li>While many edges are open, an {@link EdgeRouter} sends each to the lower of its roots. That root {@linkplain
- *       Hooks hooks} itself by the best one, and passes the rest on to its target, all in one superstep.
- *   <li>Once few are left, one partition solves the {@link Remainder}.
- *   <li>{@link PointerJumping} finds each hooked root's survivor, and {@link Attachment} stores the result.
+ *   <li>The {@link Intake} turns links into edges between accounts at or near the roots that earlier passes left.
+ *   <li>While many edges are open, the {@link EdgeRouter} sends each to its lower end. A root {@linkplain Hooks hooks}
+ *       itself by the best one. Any other edge goes on from above that end, until its ends meet.
+ *   <li>Once few are left, they are the {@link Remainder}, and one partition is their {@link Solver}.
+ *   <li>All the while, {@link PointerJumping} keeps each hook pointing at the top of its tree.
+ *   <li>{@link Attachment} stores the result.
  * </ol>
- *
- * <p>The count of open edges never rises, so every partition tells the phase from it alone.
  */
 final class ContractionLoop implements Loop {
-    /** Edges that are held or proposed: not yet dropped, used for a hook or handed to the solver. */
+    /** Edges that are held or proposed: not yet dropped, used for a hook or handed to the solver. It never rises. */
     static final Aggregate OPEN_EDGES = Aggregate.sum("open-edges");
 
+    /** Partitions whose messages may yet lead to a hook or to a question. */
+    static final Aggregate UNSETTLED = Aggregate.sum("unsettled");
+
+    private static final int ANSWERING = 1;
+    private static final int FIRST_WITH_EDGES = 2;
+
     private final int remainderEdges;
+
+    /** Has a row from the entry on. A loop that an earlier release saved has none, and its messages mean other things. */
+    private final Rows entered;
+
     private final Intake intake;
-    private final EdgeRouter evenRouter;
-    private final EdgeRouter oddRouter;
+    private final EdgeRouter router;
+    private final PointerJumping jumping;
     private final Hooks hooks;
     private final Remainder remainder;
-    private final PointerJumping jumping;
+    private final Solver solver;
     private final Attachment attachment;
 
     ContractionLoop(LoopContext context, int remainderEdges, int maxProposals) {
@@ -42,12 +51,13 @@ final class ContractionLoop implements Loop {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
         this.remainderEdges = remainderEdges;
+        entered = context.rows("entered-v2", 1);
         intake = new Intake(context);
-        evenRouter = new EdgeRouter(context, "even", maxProposals);
-        oddRouter = new EdgeRouter(context, "odd", maxProposals);
-        hooks = new Hooks(context);
-        remainder = new Remainder(context);
-        jumping = new PointerJumping(context, hooks);
+        router = new EdgeRouter(context, maxProposals);
+        jumping = new PointerJumping(context);
+        hooks = new Hooks(context, jumping);
+        remainder = new Remainder(context, hooks);
+        solver = new Solver(context);
         attachment = new Attachment(context);
     }
 
@@ -58,19 +68,32 @@ final class ContractionLoop implements Loop {
 
     @Override
     public void entry(Superstep step) {
+        entered.add();
         intake.ask(step);
+        step.contribute(OPEN_EDGES, intake.waiting());
     }
 
     @Override
     public void step(Superstep step) {
-        if (step.number() == 1) {
-            intake.answer(step);
-            step.contribute(OPEN_EDGES, intake.waiting());
-        } else if (step.aggregated(OPEN_EDGES) > 0 || step.aggregated(Remainder.TRACES_SENT) > 0) {
-            contract(step);
-        } else {
-            settle(step);
+        if (entered.isEmpty()) {
+            throw new IllegalStateException("Another release saved this loop, so the window has to start again");
         }
+        if (step.number() == ANSWERING) {
+            // A small pass goes to the solver whole, so its traces need not wait for the edges.
+            intake.answer(step, isFewLeft(step) ? handle -> remainder.trace(step, handle) : _ -> {});
+            step.contribute(OPEN_EDGES, intake.waiting());
+            return;
+        }
+        jumping.receive(step);
+        boolean unsettled = step.aggregated(OPEN_EDGES) > 0 && moveEdges(step);
+        remainder.continueTraces(step);
+        unsettled |= solver.advance(step);
+        Solver.acceptSolutions(step, hooks);
+        unsettled |= hooks.answerJumps(step);
+        unsettled |= jumping.ask(step);
+        step.contribute(UNSETTLED, unsettled ? 1 : 0);
+        attachOnceSettled(step);
+        attachment.collect(step);
     }
 
     @Override
@@ -80,36 +103,38 @@ final class ContractionLoop implements Loop {
         finish.publish(LabelQueries.COMPONENTS, SizeIndex.countRoots(finish.table(SizeIndex.SIZES)));
     }
 
-    private void contract(Superstep step) {
-        EdgeRouter router = step.number() % 2 == 0 ? evenRouter : oddRouter;
+    /** Tells whether this partition has sent or kept any edges. */
+    private boolean moveEdges(Superstep step) {
         Rows edges = new Rows(Edge.WIDTH);
         intake.addEdges(step, edges);
         router.release(step, edges);
         hooks.acceptProposals(step, edges);
-        // After the proposals, so that a root whose edges are being held has a target to name.
-        Climb.answer(step, hooks);
-        remainder.collect(step, hooks);
-        long proposed = 0;
-        if (step.aggregated(OPEN_EDGES) > remainderEdges) {
-            proposed = router.propose(step, edges);
-        } else {
-            router.handOver(step, edges, remainder);
+        if (!isFewLeft(step)) {
+            EdgeRouter.answer(step, hooks);
+            int open = router.propose(step, edges);
+            step.contribute(OPEN_EDGES, open);
+            return open > 0;
         }
-        step.contribute(OPEN_EDGES, proposed + evenRouter.held() + oddRouter.held());
-        if (hooks.hasRecords()) {
+        router.releaseAll(edges);
+        remainder.handOver(step, edges);
+        if (step.number() > FIRST_WITH_EDGES) {
+            remainder.traceEnds(step, edges);
+        }
+        return !edges.isEmpty();
+    }
+
+    private void attachOnceSettled(Superstep step) {
+        if (hooks.size() == 0) {
+            return;
+        }
+        if (step.aggregated(UNSETTLED) == 0 || jumping.knowsAllSurvivors()) {
+            attachment.attach(step, hooks);
+        } else {
             step.voteToContinue();
         }
     }
 
-    private void settle(Superstep step) {
-        remainder.collect(step, hooks);
-        remainder.solve(step);
-        Remainder.acceptSolutions(step, hooks);
-        if (hooks.hasRecords() && jumping.advance(step)) {
-            attachment.attach(step, hooks);
-        }
-        // After the jump, so that the answers carry its progress.
-        Climb.answer(step, hooks);
-        attachment.collect(step);
+    private boolean isFewLeft(Superstep step) {
+        return step.aggregated(OPEN_EDGES) <= remainderEdges;
     }
 }

@@ -7,7 +7,7 @@ final class DisjointSets {
     /** Each number's parent plus one, or 0 for a root. */
     private int[] parents = new int[0];
 
-    int find(int number) {
+    private int find(int number) {
         if (number >= parents.length) {
             parents = Arrays.copyOf(parents, Math.max(number + 1, 2 * parents.length));
         }
@@ -23,11 +23,6 @@ final class DisjointSets {
         return current;
     }
 
-    /** Puts one root under another. */
-    void link(int child, int parent) {
-        parents[child] = parent + 1;
-    }
-
     /** Joins two sets, and tells whether they were apart. */
     boolean union(int first, int second) {
         int firstRoot = find(first);
@@ -35,7 +30,7 @@ final class DisjointSets {
         if (firstRoot == secondRoot) {
             return false;
         }
-        link(Math.max(firstRoot, secondRoot), Math.min(firstRoot, secondRoot));
+        parents[Math.max(firstRoot, secondRoot)] = Math.min(firstRoot, secondRoot) + 1;
         return true;
     }
 }

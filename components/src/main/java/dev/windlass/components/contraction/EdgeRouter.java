@@ -1,147 +1,129 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-import dev.windlass.components.common.Endpoints;
+import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Forest;
 
 /**
- * Decides what becomes of the edges that one partition has in one superstep. An edge is dropped if others here already
- * join its ends. It is held while an end {@linkplain Climb climbs}, which takes two supersteps, so even and odd
- * supersteps each have their own router. Any other is proposed to its lower root, or handed to the {@link Remainder}.
+ * Proposes each of a partition's edges to its lower end. An account that is the lower end of many is <em>crowded</em>:
+ * it gets only the best of them, and a question. The others are held until it has said what is above it.
  */
 final class EdgeRouter {
-    private static final long DROPPED = -1;
+    /** A crowded account's address, and the partition that asks. */
+    static final Channel QUESTIONS = Channel.byAddress("crowd-questions", 2);
 
+    /** The partition that asked, the account's address, and the handle {@linkplain Hooks#above above} it. */
+    static final Channel ANSWERS = Channel.byAddress("crowd-answers", 3);
+
+    private static final int COUNT = 1;
+    private static final int BEST_ROW = 2;
+
+    private final long replyTo;
     private final int maxProposals;
-    private final Climb nodes;
-
-    /** Edges whose ends are numbers in {@link #nodes}. */
     private final Rows held;
 
-    private final Rows message = new Rows(Edge.WIDTH);
-
-    EdgeRouter(LoopContext context, String name, int maxProposals) {
+    EdgeRouter(LoopContext context, int maxProposals) {
         this.maxProposals = maxProposals;
-        nodes = new Climb(context, name + "-nodes");
-        held = context.rows(name + "-held", Edge.WIDTH);
+        replyTo = Keys.address(context.partition(), 0);
+        held = context.rows("held", Edge.WIDTH);
     }
 
-    int held() {
-        return held.size();
-    }
-
-    /** Adds the edges that were held two supersteps ago, with the handles that their ends have climbed to. */
-    void release(Superstep step, Rows edges) {
-        nodes.receive(step);
-        edges.reserve(held.size());
-        for (int row = 0; row < held.size(); row++) {
-            long near = nodes.handle((int) held.get(row, Edge.NEAR));
-            long far = nodes.handle((int) held.get(row, Edge.FAR));
-            if (Handle.address(near) != Handle.address(far)) {
-                Edge.add(edges, near, far, held, row, false);
+    /** Answers other partitions' routers. The proposals that came with the questions must have been accepted. */
+    static void answer(Superstep step, Hooks hooks) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        for (Rows questions : step.inbox(QUESTIONS)) {
+            Outbox askers = step.outbox(ANSWERS);
+            for (int row = 0; row < questions.size(); row++) {
+                long address = questions.get(row, 0);
+                askers.send(questions.get(row, 1), address, hooks.above(accounts, address));
             }
         }
+    }
+
+    /** Adds the held edges whose crowded end has answered. */
+    void release(Superstep step, Rows edges) {
+        KeyedRows aboves = new KeyedRows(2);
+        for (Rows answers : step.inbox(ANSWERS)) {
+            for (int row = 0; row < answers.size(); row++) {
+                aboves.set(aboves.insert(answers.get(row, 1)), 1, answers.get(row, 2));
+            }
+        }
+        if (aboves.size() == 0) {
+            return;
+        }
+        Rows waiting = new Rows(Edge.WIDTH);
+        releaseAll(waiting);
+        for (int row = 0; row < waiting.size(); row++) {
+            int answer = aboves.find(Handle.address(waiting.get(row, Edge.NEAR)));
+            if (answer == KeyedRows.ABSENT) {
+                held.addCopy(waiting, row);
+            } else {
+                Hooks.passOn(aboves.get(answer, 1), waiting, row, edges);
+            }
+        }
+    }
+
+    void releaseAll(Rows edges) {
+        edges.addRange(held, 0, held.size());
         held.clear();
     }
 
-    /** Holds or proposes each edge that is needed, and returns how many were proposed. */
+    /** Proposes or holds each edge that is needed, and returns how many are now proposed or held. */
     int propose(Superstep step, Rows edges) {
-        long[] ends = reduce(edges);
-        int[] counts = new int[nodes.size()];
-        long[] best = new long[nodes.size()];
-        for (long pair : ends) {
-            if (isRanked(pair)) {
-                int lower = lower(pair);
-                long higher = nodes.handle(other(pair, lower));
-                if (counts[lower]++ == 0 || Handle.outranks(higher, best[lower])) {
-                    best[lower] = higher;
-                }
-            }
-        }
+        KeyedRows lowerEnds = new KeyedRows(3);
+        int[] lowerEndOf = turnUpwards(edges, step.cache(KnownRanks.class, KnownRanks::new), lowerEnds);
         Outbox proposals = step.outbox(Hooks.PROPOSALS);
+        Outbox questions = step.outbox(QUESTIONS);
         int proposed = 0;
-        for (int row = 0; row < ends.length; row++) {
-            if (!isRanked(ends[row])) {
-                hold(edges, row, ends[row]);
+        for (int row = 0; row < lowerEndOf.length; row++) {
+            int best = (int) lowerEnds.get(lowerEndOf[row], BEST_ROW);
+            boolean crowded = lowerEnds.get(lowerEndOf[row], COUNT) > maxProposals;
+            if (row != best && Handle.isSameAccount(edges.get(row, Edge.FAR), edges.get(best, Edge.FAR))) {
                 continue;
             }
-            int lower = lower(ends[row]);
-            long higher = nodes.handle(other(ends[row], lower));
-            if (counts[lower] > maxProposals && higher != best[lower]) {
-                hold(edges, row, ends[row]);
+            if (row != best && crowded) {
+                held.addCopy(edges, row);
                 continue;
             }
-            message.truncate(0);
-            Edge.add(message, nodes.address(lower), higher, edges, row, lower != Endpoints.first(ends[row]));
-            proposals.sendCopy(message, 0);
+            long address = Handle.address(edges.get(row, Edge.NEAR));
+            edges.set(row, Edge.NEAR, address);
+            proposals.sendCopy(edges, row);
             proposed++;
-        }
-        climb(step, counts);
-        return proposed;
-    }
-
-    /** Holds or hands over each edge that is needed. */
-    void handOver(Superstep step, Rows edges, Remainder remainder) {
-        long[] ends = reduce(edges);
-        for (int row = 0; row < ends.length; row++) {
-            if (isRanked(ends[row])) {
-                long near = nodes.handle(Endpoints.first(ends[row]));
-                remainder.send(step, near, nodes.handle(Endpoints.second(ends[row])), edges, row);
-            } else {
-                hold(edges, row, ends[row]);
+            if (crowded) {
+                questions.send(address, replyTo);
             }
         }
-        climb(step, new int[nodes.size()]);
+        return proposed + held.size();
     }
 
-    /** Numbers the edges' ends, and returns each edge's pair of numbers, or {@link #DROPPED}. */
-    private long[] reduce(Rows edges) {
-        nodes.reset(edges.size());
-        DisjointSets joined = new DisjointSets();
-        long[] ends = new long[edges.size()];
-        for (int row = 0; row < ends.length; row++) {
-            int near = nodes.add(edges.get(row, Edge.NEAR));
-            int far = nodes.add(edges.get(row, Edge.FAR));
-            ends[row] = joined.union(near, far) ? Endpoints.pair(near, far) : DROPPED;
-        }
-        return ends;
-    }
-
-    private void hold(Rows edges, int row, long pair) {
-        if (pair != DROPPED) {
-            Edge.add(held, Endpoints.first(pair), Endpoints.second(pair), edges, row, false);
-        }
-    }
-
-    private void climb(Superstep step, int[] counts) {
-        if (held.isEmpty()) {
-            nodes.reset(0);
-            return;
-        }
-        Outbox questions = step.outbox(Climb.QUESTIONS);
-        for (int node = 0; node < nodes.size(); node++) {
-            if (counts[node] > maxProposals || !Handle.isRanked(nodes.handle(node))) {
-                nodes.ask(node, questions);
+    /** Makes each edge's lower end its near one, and returns that end's number among all lower ends. */
+    private static int[] turnUpwards(Rows edges, KnownRanks ranks, KeyedRows lowerEnds) {
+        lowerEnds.reserve(edges.size());
+        int[] lowerEndOf = new int[edges.size()];
+        for (int row = 0; row < lowerEndOf.length; row++) {
+            long near = ranks.raise(edges.get(row, Edge.NEAR));
+            long far = ranks.raise(edges.get(row, Edge.FAR));
+            long higher = Math.max(near, far);
+            if (near > far) {
+                Edge.turnLink(edges, row);
             }
+            edges.set(row, Edge.NEAR, Math.min(near, far));
+            edges.set(row, Edge.FAR, higher);
+            int end = lowerEnds.insert(Handle.address(Math.min(near, far)));
+            long count = lowerEnds.get(end, COUNT);
+            lowerEnds.set(end, COUNT, count + 1);
+            if (count == 0 || higher > edges.get((int) lowerEnds.get(end, BEST_ROW), Edge.FAR)) {
+                lowerEnds.set(end, BEST_ROW, row);
+            }
+            lowerEndOf[row] = end;
         }
-    }
-
-    private boolean isRanked(long pair) {
-        return pair != DROPPED
-                && Handle.isRanked(nodes.handle(Endpoints.first(pair)))
-                && Handle.isRanked(nodes.handle(Endpoints.second(pair)));
-    }
-
-    private int lower(long pair) {
-        int first = Endpoints.first(pair);
-        int second = Endpoints.second(pair);
-        return Handle.outranks(nodes.handle(first), nodes.handle(second)) ? second : first;
-    }
-
-    private static int other(long pair, int node) {
-        return Endpoints.first(pair) == node ? Endpoints.second(pair) : Endpoints.first(pair);
+        return lowerEndOf;
     }
 }

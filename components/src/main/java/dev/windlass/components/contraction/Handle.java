@@ -1,53 +1,64 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Keys;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
 
-/** An account's address, with what is known of the account in the spare bits above it. A bare address is a handle. */
+/**
+ * An account's address, with a rank and a hash in the bits above it. Handles are compared as plain numbers, and hooks
+ * only go up that order, so they form no cycle. Rank keeps the trees shallow across passes, and the hash keeps them
+ * shallow within one, whatever the order of the ids.
+ *
+ * <p>A root's true rank is the bit length of its size when the pass began, and an attached account's is the one that it
+ * last had as a root. A parent's is higher than its child's. A handle may understate the rank, but never overstates it.
+ * So a root whose true handle is below some handle is not above that account, and can safely be hooked under it.
+ */
 final class Handle {
     private static final int ADDRESS_BITS = 48;
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
-
-    /** The rank is the bit length of the component's size when the window began, and 0 if that is not known. */
-    private static final int RANK_SHIFT = ADDRESS_BITS + 1;
-
     private static final long SURVIVOR = 1L << ADDRESS_BITS;
+    private static final int HASH_SHIFT = ADDRESS_BITS + 1;
+    private static final int HASH_BITS = 8;
+    private static final int RANK_SHIFT = HASH_SHIFT + HASH_BITS;
 
+    static final int HASHES = 1 << HASH_BITS;
     static final int MAX_PARTITIONS = 1 << (ADDRESS_BITS - Integer.SIZE);
 
     private Handle() {}
 
-    /** Returns the handle of an account that was a root when the window began. */
-    static long ofRoot(long address, long size) {
-        return address | rankOf(size) << RANK_SHIFT;
+    /** Returns what the table says is above an account: its parent, or its own true handle if it is a root. */
+    static long storedAbove(TableView accounts, long address) {
+        int slot = Keys.addressIndex(address);
+        if (Forest.isRoot(accounts, slot)) {
+            return of(address, Forest.size(accounts, slot));
+        }
+        return of(Forest.parent(accounts, slot), Forest.formerRing(accounts, slot) == Forest.NONE ? 2 : 4);
     }
 
-    /** Returns the handle of a root that is known to stay one when the window ends. */
-    static long ofSurvivor(long address) {
-        return address | SURVIVOR;
-    }
-
-    static long address(long handle) {
-        return handle & ADDRESS_MASK;
-    }
-
-    static boolean isRanked(long handle) {
-        return handle >>> RANK_SHIFT != 0;
+    /** Marks the true handle of a root that is known to stay one when the pass ends. */
+    static long asSurvivor(long handle) {
+        return handle | SURVIVOR;
     }
 
     static boolean isSurvivor(long handle) {
         return (handle & SURVIVOR) != 0;
     }
 
-    /**
-     * Orders ranked handles. Hooks only go up this order, so they form no cycle. Rank keeps the trees shallow across
-     * windows, and the hash keeps them shallow within one, whatever the order of the ids.
-     */
-    static boolean outranks(long handle, long other) {
-        long difference = (handle >>> RANK_SHIFT) - (other >>> RANK_SHIFT);
-        return difference != 0 ? difference > 0 : Keys.mix(handle) > Keys.mix(other);
+    static long address(long handle) {
+        return handle & ADDRESS_MASK;
     }
 
-    private static long rankOf(long size) {
-        return (long) Long.SIZE - Long.numberOfLeadingZeros(size);
+    static boolean isSameAccount(long handle, long other) {
+        return address(handle ^ other) == 0;
+    }
+
+    /** Returns a number below {@link #HASHES} that depends on the address alone. */
+    static int hash(long handle) {
+        return (int) (handle >>> HASH_SHIFT) & (HASHES - 1);
+    }
+
+    private static long of(long address, long leastSize) {
+        long rank = (long) Long.SIZE - Long.numberOfLeadingZeros(leastSize);
+        return rank << RANK_SHIFT | (Keys.mix(address) & (HASHES - 1)) << HASH_SHIFT | address;
     }
 }

@@ -4,6 +4,7 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
@@ -14,124 +15,194 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The roots of one partition that this window has hooked under others, numbered from 0. A root is hooked once, by one
- * edge, so the links of those edges form a spanning forest.
+ * The roots of one partition that this pass has hooked under other accounts, numbered from 0. A root is hooked once, by
+ * one edge, so the links of those edges form a spanning forest.
  */
 final class Hooks {
-    /** An {@link Edge} on its way to the lower of its two roots, which is its near one. */
+    /** An {@link Edge} on its way to the lower of its two ends, which is its near one. */
     static final Channel PROPOSALS = Channel.byAddress("proposals", Edge.WIDTH);
 
-    /** The handle of a root higher in the same tree. It starts as the hook's target and ends as the survivor. */
-    private static final int POINTER = 1;
+    /** The best handle that has been proposed to a root. */
+    private static final int BEST = 1;
 
-    /** The hook's row in {@link #merges}, plus one. It is 0 while the best proposal is being chosen. */
-    private static final int MERGE = 2;
+    /** A hooked root's target in {@link #jumping}, plus one. */
+    private static final int TARGET = 2;
+
+    /** The latest row of {@link #waiters} for a root that is not hooked, plus one. */
+    private static final int WAITER = 3;
+
+    private static final int PASSED_ON = -1;
 
     private final long window;
     private final int pass;
-    private final KeyedRows bySlot;
+    private final PointerJumping jumping;
+
+    /** The roots that have had a proposal or a question, by slot. */
+    private final KeyedRows roots;
+
+    /** Where to answer a question about a root once it is hooked, and the previous such row plus one. */
+    private final Rows waiters;
+
+    /** For each hook that is not stored yet, its record and its target. */
     private final Rows merges;
 
-    Hooks(LoopContext context) {
+    private final Rows targets;
+    private boolean sentUnsettledAnswer;
+
+    Hooks(LoopContext context, PointerJumping jumping) {
         window = context.window();
         pass = context.pass();
-        bySlot = context.keyedRows("hooks", 3);
+        this.jumping = jumping;
+        roots = context.keyedRows("roots", 4);
+        waiters = context.rows("waiters", 2);
         merges = context.rows("merges", MergeLog.MERGES.width());
+        targets = context.rows("targets", 1);
     }
 
-    /** Returns what the table says is above an account: its parent, or its own ranked handle if it is a root. */
-    static long storedAbove(TableView accounts, long address) {
-        int slot = Keys.addressIndex(address);
-        return Forest.isRoot(accounts, slot)
-                ? Handle.ofRoot(address, Forest.size(accounts, slot))
-                : Forest.parent(accounts, slot);
-    }
-
-    /** Returns the handle of an account higher in the same tree, or the account's own if there is none. */
+    /** Returns the handle of an account higher in the same tree, or the account's true handle if there is none. */
     long above(TableView accounts, long address) {
-        int hook = find(address);
-        return hook == KeyedRows.ABSENT ? storedAbove(accounts, address) : pointer(hook);
+        int root = roots.find(Keys.addressIndex(address));
+        return root != KeyedRows.ABSENT && isHooked(root) ? pointer(root) : Handle.storedAbove(accounts, address);
     }
 
-    /** Hooks each root that has proposals by the best of them, and passes its other edges on to its target. */
+    /** Hooks each root by the best proposal that outranks it. All other edges go on from above their near end. */
     void acceptProposals(Superstep step, Rows passedOn) {
-        int firstNew = size();
+        TableView accounts = step.table(Forest.ACCOUNTS);
         List<Rows> batches = new ArrayList<>();
-        step.inbox(PROPOSALS).forEach(batches::add);
-        List<int[]> hooksByBatch = new ArrayList<>();
+        int count = 0;
+        for (Rows proposals : step.inbox(PROPOSALS)) {
+            batches.add(proposals);
+            count += proposals.size();
+        }
+        roots.reserve(count);
+        int[] candidates = new int[count];
+        int next = 0;
         for (Rows proposals : batches) {
-            int[] hooks = new int[proposals.size()];
-            bySlot.reserve(hooks.length);
-            for (int row = 0; row < hooks.length; row++) {
-                int hook = bySlot.insert(Keys.addressIndex(proposals.get(row, Edge.NEAR)));
-                if (hook >= firstNew && Handle.outranks(proposals.get(row, Edge.FAR), pointer(hook))) {
-                    setPointer(hook, proposals.get(row, Edge.FAR));
-                }
-                hooks[row] = hook;
+            for (int row = 0; row < proposals.size(); row++) {
+                candidates[next++] = consider(accounts, proposals, row, passedOn);
             }
-            hooksByBatch.add(hooks);
         }
-        merges.reserve(size() - firstNew);
-        for (int batch = 0; batch < batches.size(); batch++) {
-            Rows proposals = batches.get(batch);
-            int[] hooks = hooksByBatch.get(batch);
-            for (int row = 0; row < hooks.length; row++) {
-                long far = proposals.get(row, Edge.FAR);
-                if (far != pointer(hooks[row])) {
-                    Edge.add(passedOn, pointer(hooks[row]), far, proposals, row, false);
-                } else if (bySlot.get(hooks[row], MERGE) == 0) {
-                    record(hooks[row], proposals, row, step.number());
+        merges.reserve(count);
+        jumping.reserve(count);
+        Outbox askers = step.outbox(PointerJumping.ANSWERS);
+        next = 0;
+        for (Rows proposals : batches) {
+            for (int row = 0; row < proposals.size(); row++) {
+                int root = candidates[next++];
+                if (root == PASSED_ON) {
+                    continue;
+                }
+                long best = roots.get(root, BEST);
+                if (best == proposals.get(row, Edge.FAR) && !isHooked(root)) {
+                    hook(root, proposals, row, step.number(), best, askers);
+                } else {
+                    passOn(best, proposals, row, passedOn);
                 }
             }
         }
     }
 
-    /** Hooks a root by an edge that was chosen elsewhere. */
-    void add(Rows edges, int row, long order, long survivor) {
-        int hook = bySlot.insert(Keys.addressIndex(edges.get(row, Edge.NEAR)));
-        setPointer(hook, survivor);
-        record(hook, edges, row, order);
+    /** Hooks a root by an edge that the solver chose. */
+    void add(Rows edges, int row, long order, long survivor, Outbox askers) {
+        hook(roots.insert(Keys.addressIndex(edges.get(row, Edge.NEAR))), edges, row, order, survivor, askers);
     }
 
-    /** Returns the number of an account's hook, or {@link KeyedRows#ABSENT}. */
-    int find(long address) {
-        return bySlot.find(Keys.addressIndex(address));
+    /**
+     * Answers the questions of {@link PointerJumping}, or keeps them for later. Tells whether this superstep has given any
+     * answer that is not a survivor.
+     */
+    boolean answerJumps(Superstep step) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        Outbox askers = step.outbox(PointerJumping.ANSWERS);
+        for (Rows questions : step.inbox(PointerJumping.QUESTIONS)) {
+            for (int row = 0; row < questions.size(); row++) {
+                long address = questions.get(row, 0);
+                long above = above(accounts, address);
+                if (Handle.isSameAccount(above, address)) {
+                    int root = roots.insert(Keys.addressIndex(address));
+                    roots.set(root, WAITER, waiters.add(questions.get(row, 1), roots.get(root, WAITER)) + 1L);
+                } else {
+                    answer(askers, questions.get(row, 1), above);
+                }
+            }
+        }
+        boolean unsettled = sentUnsettledAnswer;
+        sentUnsettledAnswer = false;
+        return unsettled;
     }
 
+    /** Returns how many hooks have yet to be stored. */
     int size() {
-        return bySlot.size();
+        return merges.size();
     }
 
     int slot(int hook) {
-        return (int) bySlot.get(hook, 0);
+        return MergeLog.slot(merges.get(hook, Edge.NEAR));
     }
 
-    long pointer(int hook) {
-        return bySlot.get(hook, POINTER);
-    }
-
-    void setPointer(int hook, long handle) {
-        bySlot.set(hook, POINTER, handle);
-    }
-
-    /** Tells whether there are hooks whose records have yet to be stored. */
-    boolean hasRecords() {
-        return !merges.isEmpty();
+    /** Returns the address of the highest account that is known to be above a hook. */
+    long top(int hook) {
+        return Handle.address(jumping.top((int) targets.get(hook, 0)));
     }
 
     void copyRecord(int hook, Rows out) {
-        out.addCopy(merges, (int) bySlot.get(hook, MERGE) - 1);
+        out.addCopy(merges, hook);
     }
 
-    /** Frees the records. The pointers stay, because other partitions may still be climbing. */
+    /** Frees the records. The roots stay, because other partitions may still ask about them. */
     void dropRecords() {
         merges.clear();
+        targets.clear();
     }
 
-    private void record(int hook, Rows edges, int row, long order) {
-        long target = Handle.address(edges.get(row, Edge.FAR));
-        int merge = Edge.add(merges, MergeLog.slotAndOrder(slot(hook), pass, order), target, edges, row, false);
+    /** Returns the root that a proposal may hook, or else passes the edge on. */
+    private int consider(TableView accounts, Rows proposals, int row, Rows passedOn) {
+        long near = proposals.get(row, Edge.NEAR);
+        long far = proposals.get(row, Edge.FAR);
+        long above = Handle.storedAbove(accounts, near);
+        if (Handle.isSameAccount(above, near)) {
+            int root = roots.insert(Keys.addressIndex(near));
+            if (isHooked(root)) {
+                above = pointer(root);
+            } else if (above < far) {
+                roots.set(root, BEST, Math.max(far, roots.get(root, BEST)));
+                return root;
+            }
+        }
+        passOn(above, proposals, row, passedOn);
+        return PASSED_ON;
+    }
+
+    /** Adds an edge with a new near end, unless that is its far end too. */
+    static void passOn(long near, Rows proposals, int row, Rows out) {
+        long far = proposals.get(row, Edge.FAR);
+        if (!Handle.isSameAccount(near, far)) {
+            Edge.add(out, near, far, proposals, row, false);
+        }
+    }
+
+    private void hook(int root, Rows edges, int row, long order, long pointer, Outbox askers) {
+        long slotAndOrder = MergeLog.slotAndOrder((int) roots.get(root, 0), pass, order);
+        int merge = Edge.add(merges, slotAndOrder, Handle.address(edges.get(row, Edge.FAR)), edges, row, false);
         merges.set(merge, MergeLog.WINDOW, window);
-        bySlot.set(hook, MERGE, merge + 1L);
+        int target = jumping.follow(pointer);
+        targets.add(target);
+        roots.set(root, TARGET, target + 1L);
+        for (long waiter = roots.get(root, WAITER); waiter > 0; waiter = waiters.get((int) waiter - 1, 1)) {
+            answer(askers, waiters.get((int) waiter - 1, 0), jumping.top(target));
+        }
+    }
+
+    private void answer(Outbox askers, long replyTo, long above) {
+        askers.send(replyTo, above);
+        sentUnsettledAnswer |= !Handle.isSurvivor(above);
+    }
+
+    private boolean isHooked(int root) {
+        return roots.get(root, TARGET) != 0;
+    }
+
+    private long pointer(int root) {
+        return jumping.top((int) roots.get(root, TARGET) - 1);
     }
 }

@@ -14,6 +14,7 @@ import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Turns one partition's links between ids into {@linkplain Edge edges} between handles, in three supersteps. */
 final class Intake {
@@ -59,14 +60,17 @@ final class Intake {
         joined = new DisjointSets();
     }
 
-    void answer(Superstep step) {
+    /** Answers the questions, and shows each answer's handle to a listener. */
+    void answer(Superstep step, LongConsumer listener) {
         Table accounts = step.table(Forest.ACCOUNTS);
         Outbox askers = step.outbox(ANSWERS);
         for (Rows questions : step.inbox(QUESTIONS)) {
             int[] slots = accounts.insertKeysOf(questions);
             for (int row = 0; row < slots.length; row++) {
                 long address = Keys.address(partition, slots[row]);
-                askers.send(questions.get(row, Endpoints.REPLY_TO), address, Hooks.storedAbove(accounts, address));
+                long above = Handle.storedAbove(accounts, address);
+                askers.send(questions.get(row, Endpoints.REPLY_TO), address, above);
+                listener.accept(above);
             }
         }
     }
@@ -89,7 +93,7 @@ final class Intake {
         for (int link = 0; link < links.size(); link++) {
             int src = Endpoints.first(links.get(link, 0));
             int dst = Endpoints.second(links.get(link, 0));
-            if (Handle.address(handles[src]) != Handle.address(handles[dst])) {
+            if (!Handle.isSameAccount(handles[src], handles[dst])) {
                 int edge = edges.add(handles[src], handles[dst], addresses[src] | Edge.SRC_BIT, addresses[dst]);
                 edges.set(edge, Edge.TIME, links.get(link, 1));
                 edges.appendBytes(links.bytes(), links.bytesOffset(link), links.bytesLength(link));

@@ -1,46 +1,79 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.api.Channel;
+import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 
-/** Points each hooked root at the survivor of its tree. Each round of two supersteps halves the distance left. */
+/**
+ * Follows the targets of one partition's hooks to the tops of their trees, while those trees are still being joined.
+ *
+ * <p>Each account on the way is asked about once. Its owner answers with the highest account that it knows to be above,
+ * so each round halves a chain of hooks. A root gives no answer until it is hooked. So once nothing is in flight, every
+ * account that has not answered is a survivor.
+ */
 final class PointerJumping {
-    private final Hooks hooks;
-    private final Climb targets;
+    /** An account's address, and where to answer. */
+    static final Channel QUESTIONS = Channel.byAddress("jump-questions", 2);
 
-    /** Each hook that waits for an answer, and the number of its pointer in {@link #targets}. */
-    private final Rows waiting;
+    /** Where the answer goes, and a handle above the account. */
+    static final Channel ANSWERS = Channel.byAddress("jump-answers", 2);
 
-    PointerJumping(LoopContext context, Hooks hooks) {
-        this.hooks = hooks;
-        targets = new Climb(context, "jump-targets");
-        waiting = context.rows("jump-waiting", 2);
+    private final int partition;
+    private final Ancestry targets;
+    private int asked;
+
+    PointerJumping(LoopContext context) {
+        partition = context.partition();
+        targets = new Ancestry(context, "jump-targets");
+        asked = targets.size();
     }
 
-    /** Takes one superstep's turn, once no more roots will be hooked, and tells whether all here know their survivor. */
-    boolean advance(Superstep step) {
-        if (!waiting.isEmpty() && !targets.receive(step)) {
-            return false;
-        }
-        for (int row = 0; row < waiting.size(); row++) {
-            int target = (int) waiting.get(row, 1);
-            long above = targets.handle(target);
-            boolean isTop = Handle.address(above) == targets.address(target);
-            hooks.setPointer((int) waiting.get(row, 0), isTop ? Handle.ofSurvivor(Handle.address(above)) : above);
-        }
-        targets.reset(waiting.size() / 2);
-        waiting.truncate(0);
-        for (int hook = 0; hook < hooks.size(); hook++) {
-            if (!Handle.isSurvivor(hooks.pointer(hook))) {
-                waiting.add(hook, targets.add(hooks.pointer(hook)));
+    /** Starts to follow an account, and returns the number by which to ask for its top. */
+    int follow(long handle) {
+        return targets.add(handle);
+    }
+
+    void reserve(int moreTargets) {
+        targets.reserve(moreTargets);
+    }
+
+    /** Returns the handle of the highest account that is known to be above a target, or else its own. */
+    long top(int target) {
+        return targets.handle(targets.top(target));
+    }
+
+    void receive(Superstep step) {
+        for (Rows answers : step.inbox(ANSWERS)) {
+            for (int row = 0; row < answers.size(); row++) {
+                targets.link(Keys.addressIndex(answers.get(row, 0)), targets.add(answers.get(row, 1)));
             }
         }
-        Outbox questions = step.outbox(Climb.QUESTIONS);
-        for (int target = 0; target < targets.size(); target++) {
-            targets.ask(target, questions);
+    }
+
+    /** Asks about the accounts that this superstep has met, and tells whether there were any. */
+    boolean ask(Superstep step) {
+        Outbox owners = step.outbox(QUESTIONS);
+        boolean any = false;
+        for (; asked < targets.size(); asked++) {
+            long handle = targets.handle(asked);
+            if (!Handle.isSurvivor(handle)) {
+                owners.send(Handle.address(handle), Keys.address(partition, asked));
+                any = true;
+            }
         }
-        return waiting.isEmpty();
+        return any;
+    }
+
+    /** Tells whether the solver has named the survivor of every target. */
+    boolean knowsAllSurvivors() {
+        for (int target = 0; target < targets.size(); target++) {
+            if (!Handle.isSurvivor(top(target))) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -2,7 +2,11 @@ package dev.windlass.components.contraction;
 
 import static dev.windlass.components.testing.Harness.assertBalanced;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.api.Job;
+import dev.windlass.api.Loop;
+import dev.windlass.api.Superstep;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.testing.Graphs;
@@ -31,7 +35,7 @@ class ContractionTest {
             default -> {}
         }
         try (Harness harness = new Harness(ComponentsJob.CONTRACTION, PARTITIONS)) {
-            assertThat(harness.run(Graphs.chain(ids)).supersteps()).isLessThanOrEqualTo(40);
+            assertThat(harness.run(Graphs.chain(ids)).supersteps()).isLessThanOrEqualTo(24);
             harness.assertExact(0);
         }
     }
@@ -61,9 +65,38 @@ class ContractionTest {
 
             WindowRun bridge = harness.run(List.of(Graphs.link(7, 1_000_007)));
 
-            assertThat(bridge.supersteps()).isLessThanOrEqualTo(9);
+            assertThat(bridge.supersteps()).isLessThanOrEqualTo(5);
             assertThat(bridge.messages()).isLessThanOrEqualTo(13);
             harness.assertExact(2);
+        }
+    }
+
+    @Test
+    void aSmallPassTakesFewSuperstepsHoweverManyRingsItChains() {
+        try (Harness harness = new Harness(ComponentsJob.CONTRACTION, PARTITIONS)) {
+            WindowRun run =
+                    harness.run(Graphs.chain(LongStream.range(0, 10_000).boxed().toList()));
+
+            assertThat(run.supersteps()).isEqualTo(5);
+            harness.assertExact(0);
+        }
+    }
+
+    @Test
+    void aLoopThatAnotherReleaseSavedIsNotContinued() {
+        Job withoutEntry = flow -> flow.source(Link.FORMAT).window().iterate(context -> new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                step.voteToContinue();
+            }
+
+            @Override
+            public void step(Superstep step) {
+                new ContractionLoop(context, 0, 1).step(step);
+            }
+        });
+        try (Harness harness = new Harness(withoutEntry, Contraction::reader, 1, true)) {
+            assertThatThrownBy(() -> harness.run(List.of(Graphs.link(1, 2)))).hasStackTraceContaining("start again");
         }
     }
 

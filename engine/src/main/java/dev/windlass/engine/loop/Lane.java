@@ -60,8 +60,11 @@ final class Lane {
     /** Posts the messages that are still held, and sums up. */
     Tally finish() {
         long messages = 0;
-        for (SortingOutbox outbox : outboxes) {
-            messages += outbox == null ? 0 : outbox.flush();
+        for (int number = 0; number < outboxes.length; number++) {
+            SortingOutbox outbox = outboxes[number];
+            long posted = outbox == null ? 0 : outbox.flush();
+            messages += posted;
+            votedToContinue |= posted > 0 && !catalog.channels().get(number).trailing();
         }
         return new Tally(messages, votedToContinue, false, aggregates);
     }

@@ -52,12 +52,14 @@ public final class PartitionLoop {
         if (position.barriers() == 0) {
             state.beginPass(window);
         }
+        List<Mail.Parcel> unread = inbox;
         if (position.stage() > stage) {
-            List<Rows> emitted = finishStage(state, position);
+            List<Rows> emitted = finishStage(state, position, inbox);
+            unread = List.of();
             run = newRun(++stage);
             runJob("while preparing the input of loop " + stage, () -> emitted.forEach(run::prepare));
         }
-        Turn.Stepping turn = new Turn.Stepping(catalog, state, run.input(), position, inbox, lane);
+        Turn.Stepping turn = new Turn.Stepping(catalog, state, run.input(), position, unread, lane);
         runJob("in superstep " + position.barriers(), state, loop -> {
             if (position.superstep() == 0) {
                 loop.entry(turn);
@@ -68,8 +70,8 @@ public final class PartitionLoop {
         work += turn.received();
     }
 
-    synchronized Outcome finish(CarriedState state, Position position) {
-        finishStage(state, position);
+    synchronized Outcome finish(CarriedState state, Position position, List<Mail.Parcel> inbox) {
+        finishStage(state, position, inbox);
         return new Outcome(state.changes(), totals, work);
     }
 
@@ -105,9 +107,10 @@ public final class PartitionLoop {
         run.state().restore(rows);
     }
 
-    private List<Rows> finishStage(CarriedState state, Position position) {
-        Turn.Finishing turn = new Turn.Finishing(catalog, state, run.input(), position.aggregated(), totals);
+    private List<Rows> finishStage(CarriedState state, Position position, List<Mail.Parcel> inbox) {
+        Turn.Finishing turn = new Turn.Finishing(catalog, state, run.input(), position.aggregated(), inbox, totals);
         runJob("at the finish, after " + position.barriers() + " supersteps", state, loop -> loop.finish(turn));
+        work += turn.received();
         return turn.emitted();
     }
 

@@ -4,6 +4,7 @@ package dev.windlass.engine.loop;
  * What rides on a superstep's barrier. Summed over all nodes, it tells each of them what to do next.
  *
  * @param messages how many were sent, after combining
+ * @param votedToContinue by a call, or by sending a message that is not trailing
  * @param cutWanted whether some node asks for the loop to be saved before the next superstep
  */
 public record Tally(long messages, boolean votedToContinue, boolean cutWanted, long[] aggregates) {
@@ -24,6 +25,6 @@ public record Tally(long messages, boolean votedToContinue, boolean cutWanted, l
     }
 
     public boolean endsLoop() {
-        return messages == 0 && !votedToContinue;
+        return !votedToContinue;
     }
 }

@@ -25,8 +25,11 @@ abstract sealed class Turn implements LoopPhase {
     private final CarriedState state;
     private final List<Rows> input;
     private final long[] aggregated;
+    private final List<Mail.Parcel> parcels;
+    private long received;
 
-    private Turn(Catalog catalog, CarriedState state, List<Rows> input, long[] aggregated) {
+    private Turn(Catalog catalog, CarriedState state, List<Rows> input, long[] aggregated, List<Mail.Parcel> parcels) {
+        this.parcels = parcels;
         this.catalog = catalog;
         this.state = state;
         this.input = Collections.unmodifiableList(input);
@@ -58,12 +61,48 @@ abstract sealed class Turn implements LoopPhase {
         return aggregated[catalog.numberOf(aggregate)];
     }
 
+    @Override
+    public final Iterable<Rows> inbox(Channel channel) {
+        int channelNumber = catalog.numberOf(channel);
+        List<Mail.Parcel> own = new ArrayList<>();
+        for (Mail.Parcel parcel : parcels) {
+            if (parcel.channel() == channelNumber) {
+                own.add(parcel);
+            }
+        }
+        Iterable<Rows> batches = () -> opening(own.iterator());
+        Combiner combiner = channel.combiner();
+        return combiner == null || own.size() <= 1
+                ? batches
+                : List.of(Combining.fold(combiner, channel.width(), batches));
+    }
+
+    /** Returns how many messages the loop has read. */
+    final long received() {
+        return received;
+    }
+
+    /** Opens parcels one by one, so that those in scratch space are never all in memory. */
+    private Iterator<Rows> opening(Iterator<Mail.Parcel> unopened) {
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return unopened.hasNext();
+            }
+
+            @Override
+            public Rows next() {
+                Rows messages = unopened.next().contents().get();
+                received += messages.size();
+                return messages;
+            }
+        };
+    }
+
     /** A turn in a superstep. */
     static final class Stepping extends Turn implements Superstep {
         private final int number;
-        private final List<Mail.Parcel> parcels;
         private final Lane lane;
-        private long received;
 
         Stepping(
                 Catalog catalog,
@@ -72,9 +111,8 @@ abstract sealed class Turn implements LoopPhase {
                 Position position,
                 List<Mail.Parcel> parcels,
                 Lane lane) {
-            super(catalog, state, input, position.aggregated());
+            super(catalog, state, input, position.aggregated(), parcels);
             this.number = position.superstep();
-            this.parcels = parcels;
             this.lane = lane;
         }
 
@@ -86,22 +124,6 @@ abstract sealed class Turn implements LoopPhase {
         @Override
         public boolean isLastAllowed() {
             return lane.isLastAllowed();
-        }
-
-        @Override
-        public Iterable<Rows> inbox(Channel channel) {
-            int channelNumber = catalog.numberOf(channel);
-            List<Mail.Parcel> own = new ArrayList<>();
-            for (Mail.Parcel parcel : parcels) {
-                if (parcel.channel() == channelNumber) {
-                    own.add(parcel);
-                }
-            }
-            Iterable<Rows> batches = () -> opening(own.iterator());
-            Combiner combiner = channel.combiner();
-            return combiner == null || own.size() <= 1
-                    ? batches
-                    : List.of(Combining.fold(combiner, channel.width(), batches));
         }
 
         @Override
@@ -118,28 +140,6 @@ abstract sealed class Turn implements LoopPhase {
         public void voteToContinue() {
             lane.voteToContinue();
         }
-
-        /** Returns how many messages the loop has read. */
-        long received() {
-            return received;
-        }
-
-        /** Opens parcels one by one, so that those in scratch space are never all in memory. */
-        private Iterator<Rows> opening(Iterator<Mail.Parcel> unopened) {
-            return new Iterator<>() {
-                @Override
-                public boolean hasNext() {
-                    return unopened.hasNext();
-                }
-
-                @Override
-                public Rows next() {
-                    Rows messages = unopened.next().contents().get();
-                    received += messages.size();
-                    return messages;
-                }
-            };
-        }
     }
 
     /** The turn at a loop's finish. */
@@ -147,8 +147,14 @@ abstract sealed class Turn implements LoopPhase {
         private final long[] totals;
         private final List<Rows> emitted = new ArrayList<>();
 
-        Finishing(Catalog catalog, CarriedState state, List<Rows> input, long[] aggregated, long[] totals) {
-            super(catalog, state, input, aggregated);
+        Finishing(
+                Catalog catalog,
+                CarriedState state,
+                List<Rows> input,
+                long[] aggregated,
+                List<Mail.Parcel> parcels,
+                long[] totals) {
+            super(catalog, state, input, aggregated, parcels);
             this.totals = totals;
         }
 

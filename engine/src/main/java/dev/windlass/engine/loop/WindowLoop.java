@@ -93,8 +93,12 @@ public final class WindowLoop {
         AtomicInteger next = new AtomicInteger();
         threads.run(lanes(), () -> {
             for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
-                outcomes[index] =
-                        shares.get(index).loop().finish(shares.get(index).state(), position);
+                Share share = shares.get(index);
+                outcomes[index] = share.loop()
+                        .finish(
+                                share.state(),
+                                position,
+                                inbox.take(share.state().partition()));
             }
         });
         return List.of(outcomes);

@@ -20,6 +20,13 @@ public final class Edge {
 
     private Edge() {}
 
+    /** Swaps the accounts of an edge's link. */
+    public static void turnLink(Rows edges, int row) {
+        long nearAccount = edges.get(row, NEAR_ACCOUNT);
+        edges.set(row, NEAR_ACCOUNT, edges.get(row, FAR_ACCOUNT));
+        edges.set(row, FAR_ACCOUNT, nearAccount);
+    }
+
     /** Adds a row with the link of another, seen from the same side or, if {@code turned}, from the other. */
     public static int add(Rows out, long near, long far, Rows source, int row, boolean turned) {
         long nearAccount = source.get(row, turned ? FAR_ACCOUNT : NEAR_ACCOUNT);
