@@ -48,17 +48,22 @@ final class Transport implements AutoCloseable {
 
     /** Returns the reply as a record. One that is cut short is asked for again. */
     <T> T json(Call call, Class<T> type) {
-        byte[] reply = exchange(call, body -> {
-            try (body) {
-                return body.readAllBytes();
-            }
-        });
+        byte[] reply = bytes(call);
         try {
             return Json.MAPPER.readValue(reply.length == 0 ? new byte[] {'{', '}'} : reply, type);
         } catch (JacksonException e) {
             throw new WindlassException(
                     WindlassException.NO_ANSWER, "The reply to " + call.target() + " is not from a Windlass node", e);
         }
+    }
+
+    /** Returns the whole reply. One that is cut short is asked for again. */
+    byte[] bytes(Call call) {
+        return exchange(call, body -> {
+            try (body) {
+                return body.readAllBytes();
+            }
+        });
     }
 
     /** Returns the reply's body as it arrives. Nothing is asked again once it has begun. */

@@ -107,6 +107,10 @@ public final class WindlassClient implements AutoCloseable {
         return "/v1/holds/" + Call.escape(name);
     }
 
+    public BackupClient backups() {
+        return new BackupClient(transport);
+    }
+
     public Tokens tokens() {
         return new Tokens(transport);
     }

@@ -12,6 +12,8 @@ public final class EngineException extends RuntimeException {
         KEY_REUSED,
         /** The call needs the manual clock. */
         WRONG_CLOCK,
+        /** The cluster is not new, or does not fit the backup. */
+        CANNOT_RESTORE,
         NOT_PUBLISHED,
         NO_LONGER_KEPT,
         /** The job's own code threw. */
@@ -27,6 +29,10 @@ public final class EngineException extends RuntimeException {
 
     public static EngineException unavailable(String message) {
         return new EngineException(Reason.UNAVAILABLE, message);
+    }
+
+    public static EngineException cannotRestore(String message) {
+        return new EngineException(Reason.CANNOT_RESTORE, message);
     }
 
     public static EngineException noLongerKept(long window) {

@@ -3,6 +3,7 @@ package dev.windlass.engine;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.backup.Backups;
 import dev.windlass.engine.coordinator.Election;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.ingest.Submit;
@@ -31,12 +32,14 @@ public final class Node implements Engine {
     private final Fibers fibers;
     private final Worker worker;
     private final Reads reads;
+    private final Backups backups;
 
     private Node(NodeContext context) {
         this.context = context;
         this.fibers = context.fibers();
         this.worker = new Worker(context);
         this.reads = new Reads(context);
+        this.backups = new Backups(context, reads);
     }
 
     /** Starts a node, and returns at once. It answers "unavailable" until it has found its cluster. */
@@ -46,6 +49,10 @@ public final class Node implements Engine {
         Election.join(context);
         context.rpc().listen();
         return node;
+    }
+
+    public Backups backups() {
+        return backups;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.windlass.server.local.ClusterCommand;
 import dev.windlass.server.local.DemoCommand;
 import dev.windlass.server.node.NodeCommand;
 import dev.windlass.server.node.Retention;
+import dev.windlass.server.remote.BackupCommands;
 import dev.windlass.server.remote.ClockCommands;
 import dev.windlass.server.remote.IngestCommand;
 import dev.windlass.server.remote.JobCommands;
@@ -22,6 +23,7 @@ import dev.windlass.server.security.CredentialsCommand;
 import dev.windlass.server.text.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -69,6 +71,9 @@ import picocli.CommandLine.TypeConversionException;
             ClockCommands.GoLive.class,
             JobCommands.Cancel.class,
             JobCommands.Resume.class,
+            BackupCommands.Backup.class,
+            BackupCommands.Verify.class,
+            BackupCommands.Restore.class,
             CredentialsCommand.class,
             TokenCommands.class,
             CommandLine.HelpCommand.class,
@@ -118,12 +123,15 @@ public final class Main {
     }
 
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
-        String message = switch (failure) {
+        Exception cause = failure instanceof UncheckedIOException unchecked
+                ? requireNonNullElse(unchecked.getCause(), failure)
+                : failure;
+        String message = switch (cause) {
             // These have only the file's name for a message.
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case NoSuchFileException e -> e.getFile() + ": no such file or directory";
             case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
-            case CommandFailure _, IOException _ -> requireNonNullElse(failure.getMessage(), failure.toString());
+            case CommandFailure _, IOException _ -> requireNonNullElse(cause.getMessage(), cause.toString());
             default -> throw failure;
         };
         command.getErr().println("windlass: " + message);

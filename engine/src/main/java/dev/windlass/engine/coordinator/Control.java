@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Shape;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param aliveAt the cluster's time when this was written; it is written again every so often, as a lease
  * @param cut the latest that every partition has stored, of a window that is not published
+ * @param origin the backup that the cluster starts from, if any
  */
 record Control(
         long term,
@@ -23,7 +25,8 @@ record Control(
         Watermark watermark,
         History history,
         Attachment.@Nullable Cut cut,
-        Holds holds) {
+        Holds holds,
+        @Nullable Origin origin) {
     static final String KEY = "control";
     static final StoredFormat<Control> FORMAT = new StoredFormat<>("control record", Control.class, 2)
             .orOlder(new StoredFormat<>("control record", Format1.class, 1), Format1::upgrade);
@@ -38,13 +41,13 @@ record Control(
             History history,
             Attachment.@Nullable Cut cut) {
         Control upgrade() {
-            return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, Holds.NONE);
+            return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, Holds.NONE, null);
         }
     }
 
     static Control initial(Shape shape, ClockMode clock) {
         return new Control(
-                0, -1, 0, Plan.none(shape), new Watermark(clock, 0, List.of()), History.EMPTY, null, Holds.NONE);
+                0, -1, 0, Plan.none(shape), new Watermark(clock, 0, List.of()), History.EMPTY, null, Holds.NONE, null);
     }
 
     long published() {
@@ -52,33 +55,42 @@ record Control(
     }
 
     Progress progress() {
-        return new Progress(plan.epoch(), watermark.clock(), watermark.firstOpen(), published());
+        return new Progress(plan.epoch(), watermark.clock(), watermark.firstOpen(), published(), origin);
+    }
+
+    /** Returns the last window whose changes a new plan keeps. A restore's are kept from before they are published. */
+    long base() {
+        return origin != null && origin.empty() ? Math.max(origin.window(), published()) : published();
     }
 
     Control claimedBy(int node) {
-        return new Control(term + 1, node, aliveAt, plan, watermark, history, cut, holds);
+        return new Control(term + 1, node, aliveAt, plan, watermark, history, cut, holds, origin);
     }
 
     /** Holds age by at most a lease, so that neither an outage nor a jump of the clock uses them up. */
     Control withAliveAt(long time) {
         Holds older = holds.olderBy(Math.clamp(time - aliveAt, 0, Coordinator.LEASE_MILLIS));
-        return new Control(term, coordinator, time, plan, watermark, history, cut, older);
+        return new Control(term, coordinator, time, plan, watermark, history, cut, older, origin);
     }
 
     Control withPlan(Plan next) {
-        return new Control(term, coordinator, aliveAt, next, watermark, history, next.resume(), holds);
+        return new Control(term, coordinator, aliveAt, next, watermark, history, next.resume(), holds, origin);
     }
 
     Control withWatermark(Watermark next) {
-        return new Control(term, coordinator, aliveAt, plan, next, history, cut, holds);
+        return new Control(term, coordinator, aliveAt, plan, next, history, cut, holds, origin);
     }
 
     Control withCut(Attachment.Cut next) {
-        return new Control(term, coordinator, aliveAt, plan, watermark, history, next, holds);
+        return new Control(term, coordinator, aliveAt, plan, watermark, history, next, holds, origin);
     }
 
     Control withHolds(Holds next) {
-        return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, next);
+        return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, next, origin);
+    }
+
+    Control withOrigin(@Nullable Origin next) {
+        return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, holds, next);
     }
 
     Control withHistory(History next) {
@@ -91,6 +103,7 @@ record Control(
                 watermark.afterPublishing(next.published()),
                 next,
                 stillNeeded,
-                holds);
+                holds,
+                origin);
     }
 }

@@ -236,7 +236,7 @@ final class Coordinator {
         if (plan.isPresent()) {
             committer = new Committer(node, roster);
             next = next.withPlan(plan.get());
-        } else if (hasPlanned && !cancelled) {
+        } else if (hasPlanned && !cancelled && !next.progress().isRestoring()) {
             next = committer.advance(next, clusterTime());
         }
         if (committer.batch() != null && !committer.batch().equals(running)) {
@@ -286,7 +286,7 @@ final class Coordinator {
                         plan,
                         members,
                         members.size() >= node.tuning().gridFromNodes(),
-                        control.published(),
+                        control.base(),
                         retryAt == Long.MAX_VALUE ? control.cut() : null));
     }
 

@@ -38,7 +38,8 @@ record Diagnosis(
                 .mapToObj(node -> describe(node, partitions[node]))
                 .toList();
         return new ClusterStatus(
-                roster.all(plan, report -> report.input().accepting()),
+                !control.progress().isRestoring()
+                        && roster.all(plan, report -> report.input().accepting()),
                 allAnswered && nodes.stream().allMatch(node -> node.state() == ClusterStatus.NodeState.UP),
                 control.published() == CarriedState.NO_WINDOW ? null : control.published(),
                 control.watermark().firstOpen(),
@@ -98,6 +99,9 @@ record Diagnosis(
 
     private String blocker(long clusterTime) {
         long next = control.published() + 1;
+        if (control.origin() != null && control.progress().isRestoring()) {
+            return "Window " + control.origin().window() + " is being restored. If that has stopped, run it again";
+        }
         if (cancelled) {
             return ("The job is cancelled, and goes on when it is resumed. " + failure).strip();
         }

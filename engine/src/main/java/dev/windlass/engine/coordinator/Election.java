@@ -44,6 +44,7 @@ public final class Election {
     public static void join(NodeContext node) {
         Election election = new Election(node);
         FrontDesk.open(node, election::current);
+        RestoreDesk.open(node, election::current);
         node.rpc()
                 .serveNotices(
                         Report.class,

@@ -122,7 +122,7 @@ public final class Journal {
      * @param records called on compute threads, one at a time
      * @return the attachment's size in bytes
      */
-    public long attach(Attachment attachment, List<Supplier<byte[]>> records, Predicate<Attachment> obsolete) {
+    public long attach(Attachment attachment, Iterable<Supplier<byte[]>> records, Predicate<Attachment> obsolete) {
         Ledgers.Writer ledger = fibers.await(storage.ledgers().create());
         drafts.add(ledger.id());
         try {

@@ -31,7 +31,7 @@ public final class ClusterView {
         this.fibers = fibers;
         this.changed = new Signal(fibers);
         this.plan = Plan.none(shape);
-        this.progress = new Progress(0, clock, 0, CarriedState.NO_WINDOW);
+        this.progress = new Progress(0, clock, 0, CarriedState.NO_WINDOW, null);
     }
 
     /** Takes in a directive, and tells whether it is the newest so far. The caller raises {@link #changed}. */

@@ -32,7 +32,7 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
         }
     }
 
-    private String describe() {
+    public String describe() {
         return partitions + " partitions, windows of " + windowMillis + " ms, and a job with " + inputWidth
                 + " input fields and the state " + state;
     }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -157,18 +158,25 @@ public final class CarriedState implements AutoCloseable {
     }
 
     /** Answers a query about a window that has finished here. */
-    public synchronized Rows answer(Query query, Rows request, long window) {
+    public Rows answer(Query query, Rows request, long window) {
+        return read(window, view -> {
+            try {
+                return query.handler().answer(request, view);
+            } catch (RuntimeException e) {
+                throw EngineException.jobFailed("Query '" + query.name() + "' failed in partition " + partition, e);
+            }
+        });
+    }
+
+    /** Reads a window that has finished here. The view is valid only during the call. */
+    public synchronized <T> T read(long window, Function<PartitionView, T> reader) {
         if (closed) {
             throw EngineException.unavailable("Partition " + partition + " has moved to another node");
         }
         if (window <= floor) {
             throw EngineException.noLongerKept(window);
         }
-        try {
-            return query.handler().answer(request, new View(window));
-        } catch (RuntimeException e) {
-            throw EngineException.jobFailed("Query '" + query.name() + "' failed in partition " + partition, e);
-        }
+        return reader.apply(new View(window));
     }
 
     @Override

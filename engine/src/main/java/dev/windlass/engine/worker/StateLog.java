@@ -30,12 +30,12 @@ import java.util.function.Supplier;
  */
 final class StateLog {
     private static final StoredFormat<Changes> CHANGES = new StoredFormat<>("state", Changes.class, 1);
-    private static final StoredFormat<WindowChanges> IMAGE =
-            new StoredFormat<>("state checkpoint", WindowChanges.class, 1);
+    static final StoredFormat<WindowChanges> IMAGE = new StoredFormat<>("state checkpoint", WindowChanges.class, 1);
 
     private final NodeContext node;
     private final Journal journal;
     private final CarriedState state;
+    private final Loader loader;
     private final Extents extents = new Extents();
     private long checkpointBytes;
     private long forgottenBefore = CarriedState.NO_WINDOW;
@@ -49,6 +49,7 @@ final class StateLog {
         this.node = node;
         this.journal = journal;
         this.state = state;
+        this.loader = new Loader(node, this);
     }
 
     /** Replays a journal into empty state, and drops whatever follows the published window {@code base}. */
@@ -74,6 +75,25 @@ final class StateLog {
 
     CarriedState state() {
         return state;
+    }
+
+    Loader loader() {
+        return loader;
+    }
+
+    boolean hasCheckpoint() {
+        return checkpointBytes > 0;
+    }
+
+    /**
+     * Stores a restored window as the first checkpoint. That is as of the window before, and unlike later ones it also
+     * holds the window's own changes, for which the journal has no record.
+     */
+    void startFrom(long window, Iterable<Supplier<byte[]>> pages) {
+        long bytes = journal.attach(new Attachment.Checkpoint(window - 1), pages, _ -> true);
+        node.fibers().compute(1, () -> state.forgetBefore(window - 1));
+        forgottenBefore = window - 1;
+        checkpointBytes = bytes;
     }
 
     /** For compute threads. */

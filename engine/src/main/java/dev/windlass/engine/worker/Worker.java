@@ -4,6 +4,9 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.backup.BackupCalls;
+import dev.windlass.engine.backup.Page;
+import dev.windlass.engine.backup.Pager;
 import dev.windlass.engine.exchange.Frame;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
@@ -14,6 +17,7 @@ import dev.windlass.engine.ingest.Submit;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
@@ -74,6 +78,8 @@ public final class Worker {
         node.rpc().serve(Submit.class, this::submit);
         node.rpc().serve(ReadInput.class, this::readInput);
         node.rpc().serve(Ask.class, this::answer);
+        node.rpc().serve(BackupCalls.ReadPage.class, this::readPage);
+        node.rpc().serve(BackupCalls.LoadPage.class, this::loadPage);
         node.fibers().spawn(this::sendReports);
     }
 
@@ -145,12 +151,38 @@ public final class Worker {
         if (!view.isInContact()) {
             throw EngineException.unavailable("Node " + node.id() + " is not in contact with a coordinator");
         }
+        if (view.progress().isRestoring()) {
+            throw EngineException.unavailable("The cluster is being restored from a backup");
+        }
         return log.submit(request.submission());
     }
 
     private ReadInput.Page readInput(ReadInput request) {
         requireEpoch(request.epoch());
+        Origin origin = view.progress().origin();
+        if (origin != null && request.window() <= origin.window()) {
+            throw EngineException.noLongerKept(request.window());
+        }
         return restored(request.partition(), Partition::input).read(request);
+    }
+
+    private Page readPage(BackupCalls.ReadPage request) {
+        requireEpoch(request.epoch());
+        CarriedState state = restored(request.partition(), Partition::state).state();
+        return node.fibers().compute(() -> Pager.read(node, state, request.window(), request.position()));
+    }
+
+    /** Waits for the attempt to be ready, because one that began before the restore first rolls everything back. */
+    private BackupCalls.Wanted loadPage(BackupCalls.LoadPage request) {
+        Loader loader = restored(request.partition(), Partition::state).loader();
+        Origin origin = view.progress().origin();
+        if (origin == null
+                || !view.progress().comesFrom(request.backup())
+                || attempt == null
+                || !attempt.report().ready()) {
+            throw EngineException.unavailable("Node " + node.id() + " is not ready for the restore yet");
+        }
+        return new BackupCalls.Wanted(loader.load(origin.window(), request.page()));
     }
 
     private Ask.Answers answer(Ask ask) {

@@ -12,6 +12,7 @@ import dev.windlass.engine.ClusterStatus.NodeStatus;
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.backup.Backups;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.jobs.JobSpec;
@@ -33,6 +34,7 @@ public final class Backend {
     private final JobPlan plan;
     private final Metrics metrics = new Metrics();
     private volatile @Nullable Engine engine;
+    private volatile @Nullable Backups backups;
     private volatile @Nullable Services services;
 
     public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
@@ -46,6 +48,10 @@ public final class Backend {
     public void attach(Engine started) {
         metrics.watch(started, settings, node.isVoter());
         engine = started;
+    }
+
+    public void attach(Backups opened) {
+        backups = opened;
     }
 
     public void attach(Services opened) {
@@ -81,6 +87,21 @@ public final class Backend {
 
     Engine engine() {
         return onceStarted(engine);
+    }
+
+    Backups backups() {
+        return onceStarted(backups);
+    }
+
+    boolean isRestoring() {
+        return backups != null && backups().isRestoring();
+    }
+
+    /** Returns the oldest window that can be read. A restored cluster has none from before its backup. */
+    long oldestKept(long latest) {
+        return Math.max(
+                latest - settings.keptWindows() + 1,
+                backups == null ? 0 : backups().firstWindow());
     }
 
     Services services() {

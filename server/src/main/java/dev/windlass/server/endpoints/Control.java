@@ -20,6 +20,7 @@ record Control(Backend backend) {
     record Status(
             boolean ready,
             boolean fullyReplicated,
+            boolean restoring,
             @Nullable Long published,
             @Nullable Long firstOpenWindow,
             String blockedBy,
@@ -46,6 +47,7 @@ record Control(Backend backend) {
         reply.json(new Status(
                 cluster.ready(),
                 cluster.fullyReplicated(),
+                backend.isRestoring(),
                 cluster.published(),
                 cluster.firstOpenWindow(),
                 cluster.blockedBy(),

@@ -25,6 +25,7 @@ public final class Routes {
     private static final int MAX_COUNTS = 16;
     private static final int MAX_LIST_CALLS = 32;
     private static final int MAX_WATCHERS = 256;
+    private static final int MAX_BACKUP_CALLS = 16;
 
     /** All exports together should stay under a quarter of the heap. Those of a large cluster reserve more than this. */
     private static final long BYTES_PER_EXPORT = 32 << 20;
@@ -48,6 +49,7 @@ public final class Routes {
         Lane lists = new Lane("calls on lists of accounts", MAX_LIST_CALLS, heapBytes / 32);
         Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, heapBytes / 32);
 
+        Lane backups = new Lane("calls of backups and restores", MAX_BACKUP_CALLS, heapBytes / 16);
         Control control = new Control(backend);
         Holding holding = new Holding(backend);
         Windows windows = new Windows(backend);
@@ -57,6 +59,7 @@ public final class Routes {
         Exports export = new Exports(backend);
         Hubs hubs = new Hubs(backend);
         Watching watching = new Watching(backend);
+        BackupParts backup = new BackupParts(backend);
         return List.of(
                 get("/", PUBLIC, pages, Pages::console),
                 get("/console/{file}", PUBLIC, pages, Pages::consoleFile),
@@ -93,6 +96,12 @@ public final class Routes {
                 post("/v1/watchlists/{name}/remove", READ, lists, watching::remove),
                 new Route("DELETE", "/v1/watchlists/{name}", READ, lists, withProblems(watching::delete)),
                 get("/v1/watchlists/{name}/events", READ, watchers, watching::events),
+                get("/v1/backup", ADMIN, backups, backup::describe),
+                get("/v1/backup/partitions/{partition}", ADMIN, backups, backup::page),
+                post("/v1/restore", ADMIN, backups, backup::beginRestore),
+                get("/v1/restore/partitions/{partition}", ADMIN, backups, backup::wanted),
+                post("/v1/restore/pages", ADMIN, backups, backup::load),
+                post("/v1/restore/finish", ADMIN, backups, backup::finishRestore),
                 get("/v1/labels", READ, exports, export::labels),
                 get("/v1/windows/{window}/links", READ, exports, export::links),
                 get("/v1/windows/{window}/merges", READ, exports, export::merges));
@@ -121,7 +130,7 @@ public final class Routes {
     private static int statusFor(EngineException.Reason reason) {
         return switch (reason) {
             case NOT_PUBLISHED -> 404;
-            case WRONG_CLOCK -> 409;
+            case WRONG_CLOCK, CANNOT_RESTORE -> 409;
             case NO_LONGER_KEPT -> 410;
             case KEY_REUSED -> 422;
             case OVERLOADED -> 429;

@@ -57,7 +57,7 @@ final class WatchEvents {
         long publishedBefore = latest();
         Optional<Long> withInput = backend.engine().nextWithInput(from - 1).map(WindowSummary::window);
         // Read after the search, which passes over expired windows without a word.
-        long oldestKept = latest() - backend.settings().keptWindows() + 1;
+        long oldestKept = backend.oldestKept(latest());
         // Read after the windows, so that it has every account that was added before they were published.
         List<Watched> watched = readList();
 

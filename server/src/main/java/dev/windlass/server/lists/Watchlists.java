@@ -4,13 +4,13 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.text.Excerpts;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -32,6 +32,14 @@ public final class Watchlists {
         Optional<Watchlist> find(String name) {
             return lists.stream().filter(list -> list.name().equals(name)).findFirst();
         }
+
+        Stored with(Consumer<Map<String, Watchlist>> edit) {
+            Map<String, Watchlist> byName = new TreeMap<>();
+            lists.forEach(list -> byName.put(list.name(), list));
+            edit.accept(byName);
+            ListFullException.requireAtMost(MAX_LISTS, byName.size(), "A cluster", "watchlists");
+            return new Stored(List.copyOf(byName.values()));
+        }
     }
 
     private final StoredValue<Stored> value;
@@ -47,6 +55,13 @@ public final class Watchlists {
                     "a watchlist's name has 1 to 64 ASCII letters, digits, - and _, unlike " + Excerpts.quote(name));
         }
         return name;
+    }
+
+    /** Throws {@link IllegalArgumentException} for a list that could not have been made here. */
+    public static void check(Watchlist list) {
+        checkName(list.name());
+        list.accounts().forEach(watched -> AccountId.parse(watched.account()));
+        ListFullException.requireAtMost(MAX_ACCOUNTS, list.accounts().size(), "A watchlist", "accounts");
     }
 
     /** Returns all lists, in the order of their names. */
@@ -81,19 +96,18 @@ public final class Watchlists {
                 }));
     }
 
+    /** Stores whole lists, in place of any with the same names. */
+    public void putAll(List<Watchlist> added) {
+        var _ = value.update(stored -> stored.with(lists -> added.forEach(list -> lists.put(list.name(), list))));
+    }
+
     public void delete(String name) {
         var _ = change(name, _ -> Optional.empty());
     }
 
     private Optional<Watchlist> change(String name, UnaryOperator<Optional<Watchlist>> edit) {
-        return value.update(stored -> {
-                    List<Watchlist> lists = new ArrayList<>(stored.lists());
-                    lists.removeIf(list -> list.name().equals(name));
-                    edit.apply(stored.find(name)).ifPresent(lists::add);
-                    ListFullException.requireAtMost(MAX_LISTS, lists.size(), "A cluster", "watchlists");
-                    lists.sort(Comparator.comparing(Watchlist::name));
-                    return new Stored(List.copyOf(lists));
-                })
+        return value.update(stored -> stored.with(lists ->
+                        edit.apply(Optional.ofNullable(lists.remove(name))).ifPresent(list -> lists.put(name, list))))
                 .find(name);
     }
 

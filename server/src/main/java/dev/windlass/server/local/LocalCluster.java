@@ -141,7 +141,8 @@ final class LocalCluster {
     private static boolean isReady(WindlassClient client) {
         try {
             Status status = client.status();
-            return status.ready() && status.nodes().stream().allMatch(node -> "up".equals(node.state()));
+            return (status.ready() || client.backups().isRestoring())
+                    && status.nodes().stream().allMatch(node -> "up".equals(node.state()));
         } catch (WindlassException e) {
             if (e.status() == HttpURLConnection.HTTP_UNAUTHORIZED) {
                 throw new CommandFailure("credentials/admin.token has been revoked. Delete it to get a new one.", e);

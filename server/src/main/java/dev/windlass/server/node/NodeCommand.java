@@ -156,7 +156,9 @@ public final class NodeCommand implements Callable<Integer> {
         }
         backend.attach(Services.on(platform));
         Tuning tuning = Tuning.defaults().withGridFromNodes(gridFromNodes).withCutEverySupersteps(cutEverySupersteps);
-        backend.attach(Node.start(id, engineSettings, tuning, plan, platform));
+        Node node = Node.start(id, engineSettings, tuning, plan, platform);
+        backend.attach(node.backups());
+        backend.attach(node);
     }
 
     private void serveHttp(NodeConfig config, Backend backend, Optional<NodeSecurity> security) {

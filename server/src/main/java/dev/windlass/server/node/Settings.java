@@ -4,6 +4,7 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.CommandFailure;
+import dev.windlass.server.backup.Description;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.text.Durations;
 import java.time.Duration;
@@ -72,6 +73,23 @@ public record Settings(
                 1);
         var _ = settings.forEngine();
         return settings;
+    }
+
+    /** Returns the settings that a backup needs, and the defaults for the rest. */
+    static Settings forRestoring(int nodes, Description backup) {
+        Duration window = Duration.ofMillis(backup.shape().windowMillis());
+        Settings usual = of(nodes, window, Duration.ofMillis(backup.graceMillis()), ComponentsJob.DEFAULT);
+        return new Settings(
+                nodes,
+                backup.shape().partitions(),
+                window,
+                usual.grace,
+                ClockMode.MANUAL,
+                backup.jobSpec(),
+                usual.maxSupersteps,
+                usual.futureWindows,
+                usual.keptWindows,
+                usual.keptLinkWindows);
     }
 
     /** Returns the settings for the engine in this JVM, or throws an {@link IllegalArgumentException}. */

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.server.backup.BackupFolder;
 import dev.windlass.server.jobs.JobOptions;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -64,8 +66,18 @@ public final class SettingsOptions {
             description = "How many windows keep their raw links, or for how long. Default: as --keep.")
     private @Nullable Retention keepLinks;
 
+    @Option(
+            names = "--for-backup",
+            paramLabel = "DIR",
+            description =
+                    "Gives a new cluster the job, window and partitions of a backup, ready for 'windlass restore'.")
+    private @Nullable Path backup;
+
     /** Returns these options, with the defaults for those that were left out. */
     public Settings forNewCluster(int nodes) {
+        if (backup != null) {
+            return checked(over(Settings.forRestoring(nodes, new BackupFolder(backup).describe()), nodes));
+        }
         return checked(over(
                 Settings.of(nodes, requireNonNullElse(window, DEFAULT_WINDOW), DEFAULT_GRACE, ComponentsJob.DEFAULT),
                 nodes));

@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,8 +30,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -39,6 +43,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Holds {@code /openapi.json} to a real node. Each operation is called with its own examples, in the document's order, so
  * a new route needs only to be described.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OpenApiIT {
     private static RunningCluster cluster;
     private static RunningCluster otherJob;
@@ -78,12 +83,50 @@ class OpenApiIT {
     @TestFactory
     Stream<DynamicTest> eachExampleGetsTheReplyThatIsDescribed() {
         return operations()
+                .filter(operation -> !operation.pattern.startsWith("/v1/restore"))
                 .map(operation -> dynamicTest(operation.name(), () -> {
                     if (operation.pattern.startsWith("/v1/stores")) {
                         otherJob.publish(0);
                     }
                     check(operation.example(), 200, operation.spec.at("/responses/200"));
                 }));
+    }
+
+    /** A restore's bodies have no examples, since they come from a backup. It is of what the examples have sent. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void describesARestore(@TempDir Path directory) throws IOException {
+        otherJob.publish(0);
+        String description = otherJob.get(0, "/v1/backup?window=0").text();
+        Files.writeString(directory.resolve("backup.json"), description);
+        try (RunningCluster target = RunningCluster.create(directory, 1, "--for-backup", ".")) {
+            Caller node = target.node(0);
+            checkPost(node, "/v1/restore", BodyPublishers.ofString(description));
+            check(
+                    node.request("/v1/restore/partitions/0?backup=1"),
+                    200,
+                    document.at("/paths/~1v1~1restore~1partitions~1{partition}/get/responses/200"));
+            for (int partition = 0;
+                    partition
+                            < Caller.parse(description).at("/shape/partitions").asInt();
+                    partition++) {
+                for (String position = "0"; !position.equals("-1"); ) {
+                    String path = "/v1/backup/partitions/" + partition + "?window=0&position=" + position;
+                    var page = otherJob.node(0).send(otherJob.node(0).request(path), BodyHandlers.ofByteArray());
+                    checkPost(node, "/v1/restore/pages", BodyPublishers.ofByteArray(page.body()));
+                    position =
+                            page.headers().firstValue("Windlass-Next-Position").orElseThrow();
+                }
+            }
+            checkPost(node, "/v1/restore/finish", BodyPublishers.ofString(description));
+        }
+    }
+
+    private static void checkPost(Caller node, String path, HttpRequest.BodyPublisher body) {
+        check(
+                node.request(path + "?backup=1").POST(body),
+                200,
+                document.get("paths").get(path).at("/post/responses/200"));
     }
 
     @Test

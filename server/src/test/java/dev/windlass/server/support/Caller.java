@@ -122,6 +122,13 @@ public record Caller(int port, Login login) {
         return links(key, CSV, body.getBytes(UTF_8));
     }
 
+    public Answer records(String key, String csv) {
+        return send(request("/v1/records")
+                .header("Idempotency-Key", key)
+                .header("Content-Type", CSV)
+                .POST(BodyPublishers.ofString(csv)));
+    }
+
     public Answer watermark(long time) {
         return post("/v1/watermark", toJson(Map.of("time", time)));
     }

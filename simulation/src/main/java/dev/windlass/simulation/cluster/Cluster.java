@@ -1,7 +1,6 @@
 package dev.windlass.simulation.cluster;
 
 import dev.windlass.api.JobPlan;
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
 import dev.windlass.engine.Tuning;
@@ -20,7 +19,7 @@ public final class Cluster {
     private final Tuning tuning;
     private final Workload workload;
     private final JobPlan plan;
-    private final Engine[] engines;
+    private final Node[] engines;
     private final SimScratch[] scratches;
 
     /** Starts a cluster that runs {@code plan}, which is the workload's own or one that behaves like it. */
@@ -30,7 +29,7 @@ public final class Cluster {
         this.tuning = tuning;
         this.workload = workload;
         this.plan = plan;
-        this.engines = new Engine[settings.nodes()];
+        this.engines = new Node[settings.nodes()];
         this.scratches = new SimScratch[settings.nodes()];
         nodes().forEach(this::start);
     }
@@ -49,7 +48,7 @@ public final class Cluster {
     }
 
     /** Returns the engine of a node's latest process. Only that process's threads may call it. */
-    public Engine engine(int node) {
+    public Node engine(int node) {
         return engines[node];
     }
 

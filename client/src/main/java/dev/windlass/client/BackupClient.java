@@ -1,0 +1,66 @@
+package dev.windlass.client;
+
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls behind {@code windlass backup} and {@code windlass restore}, which need the role admin. A description and a
+ * page are bytes that only a cluster has to understand. {@code backup} is any number that tells one backup from others.
+ */
+public final class BackupClient {
+    /** A node waits some seconds for a partition, and for a deny-list to be in force. */
+    private static final Duration CALL_TIME = Duration.ofSeconds(8);
+
+    private record Wanted(long position) {}
+
+    private record Progress(boolean restoring) {}
+
+    private final Transport transport;
+
+    BackupClient(Transport transport) {
+        this.transport = transport;
+    }
+
+    /** Describes a kept window, or else the latest. */
+    public byte[] describe(@Nullable Long window) {
+        return transport.bytes(Call.get("/v1/backup").with("window", window));
+    }
+
+    public byte[] page(long window, int partition, long position) {
+        return transport.bytes(Call.get("/v1/backup/partitions/" + partition)
+                .with("window", window)
+                .with("position", position));
+    }
+
+    /** Tells whether a restore has begun and not ended. Any role may ask. */
+    public boolean isRestoring() {
+        return transport.json(Call.get("/v1/status"), Progress.class).restoring();
+    }
+
+    public void beginRestore(long backup, byte[] description) {
+        transport.json(post("/v1/restore", backup, "application/json", description), Object.class);
+    }
+
+    /** Returns the position of the page that a partition needs, or -1 once it has stored them all. */
+    public long wanted(long backup, int partition) {
+        Call call = Call.get("/v1/restore/partitions/" + partition).with("backup", backup);
+        return transport.json(call.taking(CALL_TIME), Wanted.class).position();
+    }
+
+    /** Hands over a page, and returns what its partition has {@link #wanted} since. */
+    public long load(long backup, byte[] page) {
+        return transport
+                .json(post("/v1/restore/pages", backup, "application/octet-stream", page), Wanted.class)
+                .position();
+    }
+
+    /** Publishes the backup's window. */
+    public void finishRestore(long backup, byte[] description) {
+        transport.json(post("/v1/restore/finish", backup, "application/json", description), Object.class);
+    }
+
+    private static Call post(String path, long backup, String mediaType, byte[] body) {
+        return new Call("POST", path, Map.of("Content-Type", mediaType), body, CALL_TIME).with("backup", backup);
+    }
+}

@@ -1,0 +1,121 @@
+package dev.windlass.engine.backup;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.CoordinatorCalls;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Origin;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.read.Reads;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of a backup and of a restore, under the same rules as those of {@link dev.windlass.engine.Engine}. Each is
+ * safe to repeat, on any node, so the caller needs to remember nothing across a failure.
+ */
+public final class Backups {
+    private final NodeContext node;
+    private final Reads reads;
+
+    public Backups(NodeContext node, Reads reads) {
+        this.node = node;
+        this.reads = reads;
+    }
+
+    /** Describes a window that is published and still kept. */
+    public Head head(long window) {
+        Commit commit = node.fibers()
+                .enter(() ->
+                        node.router().callCoordinator(new CoordinatorCalls.ReadCommit(window), Router.PATIENCE_MILLIS));
+        return new Head(
+                shape(),
+                new Commit(
+                        window,
+                        window,
+                        commit.records(),
+                        commit.supersteps(),
+                        commit.totals(),
+                        commit.watermarkAt(),
+                        commit.closedAt(),
+                        commit.publishedAt()));
+    }
+
+    /** Reads the page at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
+    public Page page(long window, int partition, long position) {
+        return node.fibers().enter(() -> {
+            var _ = reads.open(window);
+            var request = new BackupCalls.ReadPage(node.view().plan().epoch(), partition, window, position);
+            return node.router().callOwner(partition, request);
+        });
+    }
+
+    /** Returns what a backup must have in common with this cluster. */
+    public Shape shape() {
+        return Shape.of(node.settings(), node.catalog().job());
+    }
+
+    /** Returns the first window that this cluster has ever held, as far as this node has heard. */
+    public long firstWindow() {
+        Origin origin = node.fibers().enter(() -> node.view().progress()).origin();
+        return origin == null ? 0 : origin.window();
+    }
+
+    /** Tells whether a restore has begun and not ended, as far as this node has heard. */
+    public boolean isRestoring() {
+        return node.fibers().enter(() -> node.view().progress()).isRestoring();
+    }
+
+    /**
+     * Sets the cluster aside for a backup. It must be on the manual clock, and hold nothing but parts of that backup.
+     *
+     * @param backup any number that tells this backup from others
+     */
+    public void beginRestore(long backup, Head head) {
+        if (!head.shape().equals(shape())) {
+            throw EngineException.cannotRestore(
+                    "The backup has " + head.shape().describe() + ", but this cluster has " + shape().describe());
+        }
+        var request = new BackupCalls.BeginRestore(backup, head.window());
+        node.fibers().enter(() -> node.router().callCoordinator(request, Router.PATIENCE_MILLIS));
+    }
+
+    /** Returns the position of the page that a partition needs, or {@link Page#END} once all of them are durable. */
+    public long wanted(long backup, int partition) {
+        return node.fibers().enter(() -> load(backup, partition, null));
+    }
+
+    /** Hands a page to its partition, and returns what is {@link #wanted} now. After a failure that is the first again. */
+    public long load(long backup, Page page) {
+        return node.fibers().enter(() -> load(backup, page.partition(), page));
+    }
+
+    /** Publishes the backup's window, if no partition wants a page. */
+    public void finishRestore(long backup, Head head) {
+        List<Integer> partitions =
+                IntStream.range(0, node.settings().partitions()).boxed().toList();
+        node.fibers().enter(() -> {
+            node.fibers().forEach(partitions, partition -> {
+                if (load(backup, partition, null) != Page.END) {
+                    throw EngineException.cannotRestore("Partition " + partition + " does not have all its pages");
+                }
+            });
+            var request = new BackupCalls.PublishRestored(backup, head.commit());
+            return node.router().callCoordinator(request, Router.PATIENCE_MILLIS);
+        });
+    }
+
+    private long load(long backup, int partition, @Nullable Page page) {
+        if (!node.view().changed().await(() -> node.view().progress().comesFrom(backup), Router.RESEND_MILLIS / 2)) {
+            var progress = node.router().callCoordinator(new CoordinatorCalls.ReadProgress(), Router.PATIENCE_MILLIS);
+            if (!progress.comesFrom(backup)) {
+                throw EngineException.cannotRestore("No restore of this backup has begun");
+            }
+        }
+        return node.router()
+                .callOwner(partition, new BackupCalls.LoadPage(backup, partition, page))
+                .position();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.backup.BackupCalls;
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Origin;
+import dev.windlass.engine.wire.Request;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Begins and ends a restore, whenever this node is the coordinator. */
+final class RestoreDesk {
+    private static final String NEEDS = " A restore needs a new cluster on the manual clock.";
+
+    private RestoreDesk() {}
+
+    static void open(NodeContext node, Supplier<Coordinator> coordinator) {
+        Permits oneAtATime = new Permits(node.fibers(), 1);
+        node.rpc()
+                .serve(
+                        BackupCalls.BeginRestore.class,
+                        request -> oneAtATime.call(() -> begin(coordinator.get(), request)));
+        node.rpc().serve(BackupCalls.PublishRestored.class, request -> publish(coordinator.get(), request));
+    }
+
+    /** Ingest is stopped first, since only then does finding no input mean that there will be none. */
+    private static Request.Done begin(Coordinator coordinator, BackupCalls.BeginRestore request) {
+        Origin claim = new Origin(request.backup(), request.window(), false);
+        Control control = coordinator.readControl();
+        Origin origin = control.origin();
+        if (origin != null && control.progress().isRestoring() && origin.empty()) {
+            if (origin.backup() != request.backup()) {
+                throw EngineException.cannotRestore("This cluster holds a part of another backup." + NEEDS);
+            }
+            return new Request.Done();
+        }
+        if (!isNew(control)) {
+            if (control.progress().isRestoring()) {
+                replace(coordinator, origin, null);
+            }
+            throw EngineException.cannotRestore((control.published() < 0
+                            ? "This cluster has closed windows."
+                            : "This cluster holds windows up to " + control.published() + ".")
+                    + NEEDS);
+        }
+        replace(coordinator, origin, claim);
+        coordinator.awaitAllInformed();
+        if (coordinator.status().backlogBytes() > 0) {
+            replace(coordinator, claim, null);
+            throw EngineException.cannotRestore("This cluster has accepted input." + NEEDS);
+        }
+        coordinator.propose(
+                UnaryOperator.identity(),
+                (now, roster) -> roster.all(
+                        now.plan(),
+                        report -> report.input().accepting() && report.input().backlogBytes() == 0),
+                "Not every partition is open yet");
+        replace(coordinator, claim, new Origin(request.backup(), request.window(), true));
+        return new Request.Done();
+    }
+
+    private static boolean isNew(Control control) {
+        return control.watermark().clock() == ClockMode.MANUAL
+                && control.watermark().firstOpen() == 0;
+    }
+
+    private static void replace(Coordinator coordinator, @Nullable Origin expected, @Nullable Origin next) {
+        coordinator.propose(
+                control -> Objects.equals(control.origin(), expected) && (next == null || isNew(control))
+                        ? control.withOrigin(next)
+                        : control,
+                (control, _) -> Objects.equals(control.origin(), next),
+                "The start of the restore is not stored yet");
+    }
+
+    private static Request.Done publish(Coordinator coordinator, BackupCalls.PublishRestored request) {
+        Commit commit = request.commit();
+        if (!new Origin(request.backup(), commit.last(), true)
+                .equals(coordinator.readControl().origin())) {
+            throw EngineException.cannotRestore("No restore of this backup has begun");
+        }
+        coordinator.propose(
+                control -> control.progress().isRestoring() ? withFirstCommit(control, commit) : control,
+                (control, _) -> !control.progress().isRestoring(),
+                "The restored window is not published yet");
+        coordinator.awaitAllInformed();
+        return new Request.Done();
+    }
+
+    private static Control withFirstCommit(Control control, Commit commit) {
+        Watermark watermark = control.watermark();
+        return control.withWatermark(
+                        watermark.firstOpen() > commit.last()
+                                ? watermark
+                                : watermark.closedBelow(commit.last() + 1, commit.watermarkAt(), commit.closedAt()))
+                .withHistory(History.EMPTY.with(commit));
+    }
+}

@@ -1,0 +1,94 @@
+package dev.windlass.server.backup;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.server.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** The files of one backup. The list of checksums is written last, and without it the others are no backup. */
+public record BackupFolder(Path root) {
+    private static final String DESCRIPTION = "backup.json";
+    private static final String CHECKSUMS = "SHA256SUMS";
+
+    /** Fetches pages. */
+    public interface Source {
+        byte[] page(int partition, long position);
+    }
+
+    /** A backup of which every byte has been checked. {@code id} tells it from any other. */
+    public record Verified(Description description, long id) {}
+
+    /** Writes a backup into a folder that is new or empty, and returns once it is durable. */
+    public void write(Description description, Source source, Partitions partitions)
+            throws IOException, InterruptedException {
+        if (!Files.exists(root)) {
+            DurableFiles.createDirectories(root);
+            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+        } else if (!Files.isDirectory(root) || !DurableFiles.list(root).isEmpty()) {
+            throw new CommandFailure(root + " is not an empty folder, and a backup never overwrites anything");
+        }
+        byte[] json = description.toJson();
+        Files.write(root.resolve(DESCRIPTION), json, StandardOpenOption.CREATE_NEW);
+        SortedMap<String, String> sums = new ConcurrentSkipListMap<>();
+        sums.put(DESCRIPTION, Checksums.of(json));
+        partitions.forEach(description, partition -> {
+            PageFile file = pages(partition);
+            sums.put(nameOf(partition), file.write(position -> source.page(partition, position)));
+            // At once, since gigabytes of unwritten pages would hold up the syncs of a node on the same disk.
+            DurableFiles.sync(file.path());
+        });
+        DurableFiles.syncTree(root);
+        DurableFiles.replace(root.resolve(CHECKSUMS), new Checksums(sums).toText());
+    }
+
+    /** Reads the description alone. */
+    public Description describe() {
+        Path file = root.resolve(DESCRIPTION);
+        try {
+            return Description.fromJson(Files.readAllBytes(file));
+        } catch (IOException e) {
+            throw new CommandFailure(root + " is not a backup: " + DESCRIPTION + " is missing or cannot be read", e);
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads every file, and throws a {@link CommandFailure} that names the first fault. */
+    public Verified verify(Partitions partitions) throws IOException, InterruptedException {
+        Description description = describe();
+        if (!Files.exists(root.resolve(CHECKSUMS))) {
+            throw new CommandFailure("The backup in " + root + " was never finished: it has no " + CHECKSUMS);
+        }
+        Checksums sums = Checksums.parse(Files.readAllBytes(root.resolve(CHECKSUMS)));
+        require(sums, DESCRIPTION, Checksums.of(Files.readAllBytes(root.resolve(DESCRIPTION))));
+        partitions.forEach(
+                description,
+                partition -> require(sums, nameOf(partition), pages(partition).check()));
+        return new Verified(description, sums.id());
+    }
+
+    public PageFile pages(int partition) {
+        return new PageFile(root.resolve(nameOf(partition)));
+    }
+
+    private void require(Checksums sums, String name, String actual) {
+        String expected = sums.byFile().get(name);
+        if (expected == null) {
+            throw new CommandFailure(root.resolve(CHECKSUMS) + " is cut short or damaged: it does not list " + name);
+        }
+        if (!expected.equals(actual)) {
+            throw new CommandFailure(
+                    root.resolve(name) + " does not match " + CHECKSUMS + ": it is damaged, or from another backup");
+        }
+    }
+
+    private static String nameOf(int partition) {
+        return String.format(Locale.ROOT, "partition-%05d.pages", partition);
+    }
+}

@@ -1,0 +1,87 @@
+package dev.windlass.server.backup;
+
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.backup.Head;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.Shape;
+import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.lists.Watchlists;
+import dev.windlass.server.text.Durations;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * All of a backup but its partitions' pages. The names of the components are part of the stored form.
+ *
+ * @param format the version of the whole backup
+ */
+public record Description(
+        int format,
+        String job,
+        SortedMap<String, String> parameters,
+        long graceMillis,
+        Shape shape,
+        Commit commit,
+        List<String> denyList,
+        List<Watchlists.Watchlist> watchlists) {
+    public static final int FORMAT = 1;
+
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .build();
+
+    public Description {
+        if (commit.first() != commit.last() || commit.last() < 0 || commit.last() > EngineSettings.LAST_WINDOW) {
+            throw new IllegalArgumentException("Its commit is not that of one window");
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} for anything but a description that this release can read. */
+    public static Description fromJson(byte[] json) {
+        try {
+            JsonNode tree = MAPPER.readTree(json);
+            int format = tree.required("format").intValue();
+            if (format > FORMAT) {
+                throw new IllegalArgumentException("The backup has format " + format + ", and this release of Windlass"
+                        + " reads format " + FORMAT + ". Run the release that made it, or a later one.");
+            }
+            return MAPPER.treeToValue(tree, Description.class);
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException("The backup's description is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    public byte[] toJson() {
+        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+    }
+
+    public Head head() {
+        return new Head(shape, commit);
+    }
+
+    public long window() {
+        return commit.last();
+    }
+
+    /** Leaves out the jar: which code a cluster runs is for its operator to say, and not for a backup. */
+    public JobSpec jobSpec() {
+        return new JobSpec(job, "", parameters);
+    }
+
+    /** Returns the options that a cluster needs in order to take this backup. */
+    public String clusterOptions() {
+        List<String> options = new ArrayList<>(List.of("--job", job));
+        options.addAll(jobSpec().arguments());
+        options.addAll(List.of("--window", Durations.format(Duration.ofMillis(shape.windowMillis()))));
+        options.addAll(List.of("--partitions", Integer.toString(shape.partitions()), "--clock", "manual"));
+        return String.join(" ", options);
+    }
+}

@@ -1,0 +1,132 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.engine.backup.Head;
+import dev.windlass.engine.backup.Page;
+import dev.windlass.engine.protocol.Shape;
+import dev.windlass.server.backup.Description;
+import dev.windlass.server.backup.PageFile;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Json;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.lists.Watchlists;
+import dev.windlass.server.text.Numbers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Hands out the parts of a backup, and takes them in again. Every call is safe to repeat. */
+record BackupParts(Backend backend) {
+    /** A body, what is decoded from it, and a copy on its way to another node. */
+    private static final int MEMORY_FACTOR = 4;
+
+    /** A page is read between the windows' loops. While those run without a break, a backup slows down and goes on. */
+    private static final Duration GIVE_WAY = Duration.ofMillis(250);
+
+    /** The rows of a page, their stored form, and the reply's buffer. */
+    private static final int BYTES_PER_PAGE_READ = 12 << 20;
+
+    record Wanted(long position) {}
+
+    void describe(Call call, Reply reply) throws IOException {
+        Head head = backend.backups().head(backend.windowFor(call));
+        boolean hasLists = backend.job().components().isPresent();
+        Description description = new Description(
+                Description.FORMAT,
+                backend.job().name(),
+                backend.job().parameters(),
+                backend.settings().grace().toMillis(),
+                head.shape(),
+                head.commit(),
+                hasLists ? backend.services().denyList().accounts() : List.of(),
+                hasLists ? backend.services().watchlists().all() : List.of());
+        reply.body(Json.MEDIA_TYPE).write(description.toJson());
+    }
+
+    void page(Call call, Reply reply) throws IOException {
+        long window = call.requiredParameter("window", Numbers::parse);
+        long position = call.parameter("position", Numbers::parse).orElse(Page.FIRST);
+        call.reserve(BYTES_PER_PAGE_READ);
+        backend.engine().awaitIdle(GIVE_WAY);
+        Page page = backend.backups().page(window, partition(call), position);
+        byte[] bytes = page.encode();
+        if (bytes.length > PageFile.MAX_PAGE_BYTES) {
+            throw new Problem(422, "Partition " + page.partition() + " holds a row that is too large for a backup");
+        }
+        reply.header("Windlass-Next-Position", Long.toString(page.next()));
+        reply.stream("application/octet-stream").write(bytes);
+    }
+
+    /** The lists are stored now, while the cluster takes no links, so that none slips past the deny-list. */
+    void beginRestore(Call call, Reply reply) throws InterruptedException {
+        Description description = description(call);
+        requireFit(description);
+        Set<AccountId> denied = Problem.onBadInput(() -> {
+            description.watchlists().forEach(Watchlists::check);
+            return description.denyList().stream().map(AccountId::parse).collect(Collectors.toSet());
+        });
+        backend.backups().beginRestore(backupId(call), description.head());
+        if (!description.watchlists().isEmpty()) {
+            backend.services().watchlists().putAll(description.watchlists());
+        }
+        if (!denied.isEmpty()) {
+            var _ = backend.services().denyList().add(denied);
+        }
+        reply.json(Map.of("window", description.window()));
+    }
+
+    void wanted(Call call, Reply reply) {
+        reply.json(new Wanted(backend.backups().wanted(backupId(call), partition(call))));
+    }
+
+    void load(Call call, Reply reply) {
+        byte[] body = call.body(MEMORY_FACTOR);
+        Page page = Problem.onBadInput(() -> Page.decode(body));
+        if (page.partition() < 0 || page.partition() >= backend.settings().partitions()) {
+            throw Problem.badRequest("This cluster has no partition " + page.partition());
+        }
+        reply.json(new Wanted(backend.backups().load(backupId(call), page)));
+    }
+
+    void finishRestore(Call call, Reply reply) {
+        Description description = description(call);
+        backend.backups().finishRestore(backupId(call), description.head());
+        reply.json(Map.of("window", description.window()));
+    }
+
+    private void requireFit(Description backup) {
+        Shape shape = backend.backups().shape();
+        requireSame(backup, "job", backup.job(), backend.job().name());
+        requireSame(
+                backup, "set of parameters", backup.parameters(), backend.job().parameters());
+        requireSame(backup, "layout of state", backup.shape().state(), shape.state());
+        requireSame(backup, "window in ms", backup.shape().windowMillis(), shape.windowMillis());
+        requireSame(backup, "number of partitions", backup.shape().partitions(), shape.partitions());
+    }
+
+    private static void requireSame(Description backup, String what, Object theirs, Object ours) {
+        if (!theirs.equals(ours)) {
+            throw new Problem(
+                    409,
+                    "The backup's %s is %s, and this cluster's is %s. Start a new cluster with --for-backup, or with %s"
+                            .formatted(what, theirs, ours, backup.clusterOptions()));
+        }
+    }
+
+    private int partition(Call call) {
+        return call.argument(Numbers.between(0, backend.settings().partitions() - 1));
+    }
+
+    private static long backupId(Call call) {
+        return call.requiredParameter("backup", Numbers::parse);
+    }
+
+    private static Description description(Call call) {
+        byte[] body = call.body(2 * MEMORY_FACTOR);
+        return Problem.onBadInput(() -> Description.fromJson(body));
+    }
+}

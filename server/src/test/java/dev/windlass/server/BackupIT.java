@@ -1,0 +1,179 @@
+package dev.windlass.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.Launch;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backs up real clusters, and restores them onto other numbers of nodes. */
+class BackupIT {
+    private static final int WINDOW_MILLIS = 60_000;
+    private static final int ACCOUNTS = 30_000;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void fiveNodesWithOneKilledBecomeThree() throws IOException {
+        List<String> original;
+        List<String> afterwards;
+        try (RunningCluster five = create("five", 5, "--clock", "manual")) {
+            IntStream.range(0, 3).forEach(window -> publish(five, window, ""));
+            five.ask(0, node -> node.post("/v1/watchlists/cards/add", accounts("7", "card:7")))
+                    .text();
+            five.ask(0, node -> node.post("/v1/deny-list/add", accounts("card:test")))
+                    .text();
+            Launch backup = windlass(five, "backup", backup(), "--window", 1, "--parallel", 1);
+            RunningCluster.await("a first partition", () -> Files.exists(backup().resolve("partition-00000.pages")));
+            five.process(3).destroyForcibly();
+            publish(five, 3, "");
+            assertThat(backup.output()).contains("Backed up window 1");
+            original = answers(five, 1, "");
+            afterwards = sorted(five, "/v1/labels?window=2");
+            assertThat(windlass(five, "restore", backup()).failure()).contains("holds windows up to 3");
+        }
+
+        try (RunningCluster three = create("three", 3, "--for-backup", backup().toString())) {
+            assertThat(windlass(three, "restore", backup()).output()).contains("Restored window 1");
+            assertThat(answers(three, 1, "")).isEqualTo(original);
+            three.get(1, "/v1/accounts/7?window=0").problem(410, "no longer kept");
+            three.get(2, "/v1/windows/1/links").problem(410, "no longer kept");
+            assertThat(three.send(1, "denied", "card:test,1," + 2 * WINDOW_MILLIS)
+                            .at("/rejected/0/reason")
+                            .asString())
+                    .isEqualTo("denied");
+            publish(three, 2, "");
+            assertThat(sorted(three, "/v1/labels")).isEqualTo(afterwards);
+        }
+    }
+
+    @Test
+    void oneNodeWithTextIdsBecomesFiveThatGoLive() throws IOException {
+        String prefix = "карта:";
+        List<String> original;
+        try (RunningCluster one = create("one", 1, "--clock", "manual")) {
+            IntStream.range(0, 2).forEach(window -> publish(one, window, prefix));
+            one.ask(0, node -> node.post("/v1/watchlists/cards/add", accounts(prefix + 7)))
+                    .text();
+            windlass(one, "backup", backup()).output();
+            original = answers(one, 1, prefix);
+        }
+
+        RunningCluster five = create("five", 5, "--for-backup", backup().toString(), "--secure");
+        try (five) {
+            Map<String, String> login = Map.of(
+                    "WINDLASS_URL", "https://127.0.0.1:" + five.port(),
+                    "WINDLASS_TOKEN",
+                            Files.readString(directory.resolve("five/data/credentials/admin.token"))
+                                    .strip(),
+                    "WINDLASS_CA",
+                            directory.resolve("five/data/credentials/ca.pem").toString());
+            Launch restore = Launch.startWith(login, Launch.LAUNCHER, directory, "restore", backup());
+            RunningCluster.await(
+                    "the restore",
+                    () -> !five.get(0, "/v1/watchlists")
+                            .json()
+                            .get("watchlists")
+                            .isEmpty());
+            five.process(1).destroyForcibly();
+            restore.output();
+            assertThat(answers(five, 1, prefix)).isEqualTo(original);
+        }
+        try (RunningCluster resumed = five.resume()) {
+            assertThat(answers(resumed, 1, prefix)).isEqualTo(original);
+            List<String> labels = sorted(resumed, "/v1/labels");
+            resumed.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}"))
+                    .text();
+            RunningCluster.await(
+                    "the present",
+                    () -> resumed.get(0, "/v1/status").json().path("published").asLong(0) > 1);
+            assertThat(sorted(resumed, "/v1/labels")).isEqualTo(labels);
+        }
+    }
+
+    @Test
+    void anotherJobIsRestoredOnlyIntoAClusterThatFits() throws IOException {
+        List<String> hops;
+        try (RunningCluster bfs = create("bfs", 1, "--clock", "manual", "--job", "bfs", "--param", "source=1")) {
+            assertThat(windlass(bfs, "backup", backup()).failure()).contains("No window is published yet");
+            bfs.ask(0, node -> node.records("k", "time,src,dst\n0,1,2\n0,2,3\n0,4,5\n"))
+                    .text();
+            bfs.publish(0);
+            windlass(bfs, "backup", backup()).output();
+            assertThat(windlass(bfs, "backup", backup()).failure()).contains("never overwrites");
+            hops = sorted(bfs, "/v1/stores/hops");
+        }
+        try (RunningCluster components = create("components", 1, "--clock", "manual")) {
+            assertThat(windlass(components, "restore", backup()).failure())
+                    .contains("job is bfs, and this cluster's is contraction", "--param=source=1");
+        }
+        try (RunningCluster two = create("two", 2, "--for-backup", backup().toString())) {
+            windlass(two, "restore", backup()).output();
+            assertThat(sorted(two, "/v1/stores/hops")).isEqualTo(hops).hasSizeGreaterThan(3);
+        }
+    }
+
+    private Path backup() {
+        return directory.resolve("backup");
+    }
+
+    private RunningCluster create(String name, int nodes, String... options) throws IOException {
+        return RunningCluster.create(Files.createDirectory(directory.resolve(name)), nodes, options);
+    }
+
+    private Launch windlass(RunningCluster cluster, Object... arguments) throws IOException {
+        return Launch.start(directory, List.of(arguments), "--url", "http://127.0.0.1:" + cluster.port());
+    }
+
+    private static String accounts(String... ids) {
+        return Caller.toJson(Map.of("accounts", List.of(ids)));
+    }
+
+    /** Sends the same links for the same window, among them a chain through the first accounts. */
+    private static void publish(RunningCluster cluster, int window, String prefix) {
+        SplittableRandom random = new SplittableRandom(window);
+        String csv = IntStream.range(0, ACCOUNTS / 4)
+                .mapToObj(link -> link < 20
+                        ? prefix + link + "," + prefix + (link + 1)
+                        : prefix + random.nextInt(ACCOUNTS) + "," + prefix + random.nextInt(ACCOUNTS))
+                .map(ends -> ends + "," + (long) window * WINDOW_MILLIS + ",card")
+                .collect(Collectors.joining("\n"));
+        cluster.send(0, "window-" + window, csv);
+        cluster.publish(window);
+    }
+
+    private static List<String> answers(RunningCluster cluster, int window, String prefix) {
+        String first = Caller.escape(prefix + 1);
+        List<String> answers = new ArrayList<>(sorted(cluster, "/v1/labels?window=" + window));
+        answers.addAll(sorted(cluster, "/v1/windows/" + window + "/merges"));
+        List.of(
+                        "/v1/windows/latest?",
+                        "/v1/accounts/" + first + "?",
+                        "/v1/components?by=size&",
+                        "/v1/components?by=growth&",
+                        "/v1/components/" + first + "/members?limit=15&",
+                        "/v1/components/" + first + "/history?",
+                        "/v1/path?from=" + first + "&to=" + Caller.escape(prefix + 19) + "&",
+                        "/v1/deny-list?",
+                        "/v1/watchlists/cards?")
+                .forEach(path ->
+                        answers.add(cluster.get(0, path + "window=" + window).text()));
+        return answers;
+    }
+
+    private static List<String> sorted(RunningCluster cluster, String path) {
+        return cluster.get(0, path).text().lines().sorted().toList();
+    }
+}

@@ -1,0 +1,382 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Node;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Tuning;
+import dev.windlass.engine.Verdict;
+import dev.windlass.engine.backup.Head;
+import dev.windlass.engine.backup.Page;
+import dev.windlass.simulation.cluster.Cluster;
+import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.workload.Workload;
+import dev.windlass.simulation.world.NodeProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A window is copied out of one simulated cluster and into another, while processes of both are killed. */
+class BackupTest {
+    private static final long ID = 7;
+    private static final int ACCOUNTS = 400;
+    private static final int LAST_WINDOW = 5;
+    private static final int MAX_TRIES = 600;
+
+    /** A backup, with what its cluster answered and the input that it was given, by window. */
+    private record Backup(
+            Workload workload, Head head, List<Map<Long, byte[]>> pages, List<String> answers, List<Rows> input) {}
+
+    static IntStream seeds() {
+        return IntStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRestoredClusterAnswersAlikeAndCarriesOn(int seed) {
+        Workload workload = List.of(
+                        new Components(ComponentsJob.CONTRACTION, ACCOUNTS),
+                        new Sums(40, 3, 2, true),
+                        new Components(ComponentsJob.CONTRACTION, ACCOUNTS),
+                        new Components(ComponentsJob.PROPAGATION, ACCOUNTS))
+                .get(seed % 4);
+        int window = seed % (LAST_WINDOW + 1);
+        Backup backup = backUp(seed, workload, window);
+
+        Scenario s = scenario(seed + 100, workload);
+        s.nodes = List.of(3, 1, 7).get(seed % 3);
+        s.keptWindows = 3;
+        s.run(() -> {
+            during(s, () -> restore(s, backup));
+            restartAll(s);
+            assertThat(answers(s, window)).isEqualTo(backup.answers);
+            assertRefused(
+                    s,
+                    "Window " + (window - 1) + (window == 0 ? " is not published" : " is no longer kept"),
+                    node -> workload.read(node.open(window - 1)));
+            assertRefused(s, "no longer kept", node -> {
+                node.readInput(window, _ -> {});
+                return true;
+            });
+            assertThat(submit(s, "late", records(s, window)).fromTime()).isEqualTo((window + 1L) * s.windowMillis);
+
+            Workload.Model model = workload.newModel();
+            IntStream.rangeClosed(0, window).forEach(old -> apply(model, old, backup.input.get(old)));
+            // Long enough for the restored window to expire, and for a checkpoint to replace the first.
+            for (int next = window + 1; next < window + 12; next++) {
+                apply(model, next, publish(s, next));
+                s.world.sleep(500);
+                if (next % 4 == 0) {
+                    restartAll(s);
+                }
+                assertThat(results(s, next)).containsExactlyInAnyOrderElementsOf(model.facts());
+            }
+        });
+    }
+
+    @Test
+    void aRestoreThatStopsPublishesNothingAndGoesOnLater() {
+        Backup backup = backUp(1, new Components(ComponentsJob.CONTRACTION, ACCOUNTS), LAST_WINDOW);
+        Scenario s = scenario(2, backup.workload);
+        s.run(() -> {
+            assertRefused(
+                    s,
+                    "No restore of this backup has begun",
+                    node -> node.backups().wanted(ID, 0));
+            begin(s, backup);
+            load(s, backup, 0);
+            call(
+                    s,
+                    node -> node.backups()
+                            .load(ID, Page.decode(backup.pages.get(1).get(Page.FIRST))));
+            assertRefused(s, "does not have all its pages", node -> finish(node, backup));
+            restartAll(s);
+
+            assertThat(call(s, Node::latestWindow)).isEmpty();
+            assertThat(call(s, Node::status).ready()).isFalse();
+            assertThat(call(s, Node::status).blockedBy()).contains("Window 5 is being restored");
+            assertThat(attempt(s, node -> node.submit(submission("k", records(s, LAST_WINDOW + 1)))))
+                    .isCompletedExceptionally();
+            assertRefused(s, "another backup", node -> begin(node, ID + 1, backup));
+            assertThat(List.of(wanted(s, 0), wanted(s, 1))).containsExactly(Page.END, Page.FIRST);
+
+            restore(s, backup);
+            assertThat(answers(s, LAST_WINDOW)).isEqualTo(backup.answers);
+            assertRefused(s, "holds windows up to 5", node -> begin(node, ID, backup));
+
+            call(s, node -> {
+                node.useWallClock();
+                return true;
+            });
+            s.await("follow the wall clock", () -> call(s, Node::latestWindow).orElseThrow() > 1_000_000);
+            assertThat(results(s, call(s, Node::latestWindow).orElseThrow()))
+                    .isSubsetOf(backup.answers)
+                    .isNotEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void inputThatRacesWithARestoreIsEitherRefusedOrPublished(int seed) {
+        Backup backup = backUp(1, new Sums(40, 3, 2, true), 0);
+        Scenario s = scenario(seed, backup.workload);
+        s.run(() -> {
+            Rows records = records(s, 0);
+            CompletableFuture<Boolean> begun = attempt(s, seed % 2 * 3L, node -> begin(node, ID, backup));
+            CompletableFuture<Verdict> verdict =
+                    attempt(s, seed / 2 * 2L, node -> node.submit(submission("racing", records)));
+            s.world.sleep(20_000);
+
+            assertThat(verdict.isCompletedExceptionally()).isNotEqualTo(begun.isCompletedExceptionally());
+            if (begun.isCompletedExceptionally()) {
+                assertRefused(s, "has accepted input", node -> begin(node, ID, backup));
+                close(s, 0);
+                assertThat(call(s, node -> node.summary(0, Duration.ZERO)).records())
+                        .isEqualTo(records.size());
+            }
+        });
+    }
+
+    @Test
+    void aBackupOfAnotherJobIsRefused() {
+        Backup backup = backUp(1, new Sums(40, 3, 2, true), 0);
+        Scenario s = scenario(1, new Components(ComponentsJob.CONTRACTION, ACCOUNTS));
+        s.run(() -> assertRefused(s, "but this cluster has", node -> begin(node, ID, backup)));
+    }
+
+    /** Pages are tiny, so that every table takes several. */
+    private static Scenario scenario(long seed, Workload workload) {
+        Scenario s = new Scenario(seed);
+        s.workload = workload;
+        s.partitions = 6;
+        s.tuning = Tuning.defaults().withSegmentBytes(4_096).withPassRecordsPerNode(4);
+        return s;
+    }
+
+    /** Copies a window while later ones are run. Window 3 has no input. */
+    private static Backup backUp(long seed, Workload workload, int window) {
+        Scenario s = scenario(seed, workload);
+        List<Backup> made = new ArrayList<>();
+        s.run(() -> {
+            List<Rows> input = new ArrayList<>();
+            IntStream.rangeClosed(0, LAST_WINDOW)
+                    .forEach(next -> input.add(next == 3 ? new Rows(1) : publish(s, next)));
+            List<Map<Long, byte[]>> pages = new ArrayList<>();
+            CompletableFuture<Void> load =
+                    s.world.fork(() -> IntStream.range(1, 5).forEach(later -> publish(s, LAST_WINDOW + later)));
+            during(s, () -> IntStream.range(0, s.partitions).forEach(part -> pages.add(pagesOf(s, window, part))));
+            load.join();
+            made.add(new Backup(
+                    workload, call(s, node -> node.backups().head(window)), pages, answers(s, window), input));
+        });
+        return made.getFirst();
+    }
+
+    private static Map<Long, byte[]> pagesOf(Scenario s, long window, int partition) {
+        Map<Long, byte[]> pages = new TreeMap<>();
+        for (long next = Page.FIRST; next != Page.END; ) {
+            long position = next;
+            Page page = call(s, node -> node.backups().page(window, partition, position));
+            pages.put(position, page.encode());
+            next = page.next();
+            s.world.sleep(100);
+        }
+        return pages;
+    }
+
+    private static void restore(Scenario s, Backup backup) {
+        begin(s, backup);
+        // Two operators at once, so that every page also arrives twice.
+        List<CompletableFuture<Void>> loads = IntStream.range(0, 2 * s.partitions)
+                .mapToObj(index -> s.world.fork(() -> load(s, backup, index / 2)))
+                .toList();
+        loads.forEach(CompletableFuture::join);
+        assertThat(call(s, Node::latestWindow)).isEmpty();
+        call(s, node -> finish(node, backup));
+        assertThat(call(s, Node::latestWindow)).isEqualTo(OptionalLong.of(backup.head.window()));
+    }
+
+    private static void begin(Scenario s, Backup backup) {
+        call(s, node -> begin(node, ID, backup));
+    }
+
+    private static boolean begin(Node node, long id, Backup backup) {
+        node.backups().beginRestore(id, backup.head);
+        return true;
+    }
+
+    private static boolean finish(Node node, Backup backup) {
+        node.backups().finishRestore(ID, backup.head);
+        return true;
+    }
+
+    private static long wanted(Scenario s, int partition) {
+        return call(s, node -> node.backups().wanted(ID, partition));
+    }
+
+    private static List<String> results(Scenario s, long window) {
+        return call(s, node -> s.workload.read(node.open(window)));
+    }
+
+    private static void load(Scenario s, Backup backup, int partition) {
+        long wanted = wanted(s, partition);
+        while (wanted != Page.END) {
+            byte[] page = backup.pages.get(partition).get(wanted);
+            s.world.sleep(s.world.random().nextInt(300));
+            wanted = call(s, node -> node.backups().load(ID, Page.decode(page)));
+        }
+    }
+
+    /** Kills or pauses a process a few times while the work runs. */
+    private static void during(Scenario s, Runnable work) {
+        CompletableFuture<Void> done = s.world.fork(work);
+        for (int fault = 0;
+                fault < 5 && !s.world.await(done, s.world.random().nextInt(1 << (4 + 2 * fault)));
+                fault++) {
+            NodeProcess process = s.cluster.process(s.cluster.anyNode());
+            int downMillis = s.world.random().nextInt(10, 4_000);
+            if (s.world.chance(0.7)) {
+                s.crash(process, downMillis);
+            } else {
+                process.pause();
+                s.world.after(downMillis * 1_000L, process::resume);
+            }
+            s.world.sleep(downMillis + 1);
+        }
+        done.join();
+    }
+
+    private static void restartAll(Scenario s) {
+        s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
+        s.world.sleep(200);
+        s.await("restart", () -> call(s, Node::status).fullyReplicated());
+    }
+
+    /** Returns the results and the summary, and for rings also what depends on the window before and on the forest. */
+    private static List<String> answers(Scenario s, long window) {
+        return call(s, node -> {
+            PublishedWindow published = node.open(window);
+            List<String> answers = new ArrayList<>(s.workload.read(published));
+            answers.add(node.summary(window, Duration.ZERO).toString());
+            if (s.workload instanceof Components components
+                    && components.job().reader(published) instanceof RingReader rings) {
+                answers.add(rings.top(RingReader.Order.GROWTH, 20, Long.MAX_VALUE) + " "
+                        + rings.top(RingReader.Order.SIZE, 20, Long.MAX_VALUE));
+                rings.merges()
+                        .forEachRemaining(page -> IntStream.range(0, page.sizes().length)
+                                .forEach(row -> answers.add(page.accounts().get(row) + " became "
+                                        + page.labels().get(row))));
+                for (int account = 1; account < 12; account++) {
+                    answers.add(rings.history(AccountId.of(account), 50) + " "
+                            + rings.path(AccountId.of(account), AccountId.of(account + 20)));
+                }
+            }
+            return answers;
+        });
+    }
+
+    private static Rows publish(Scenario s, long window) {
+        Rows records = records(s, window);
+        submit(s, "window-" + window, records);
+        s.world.sleep(200);
+        Rows stragglers = records(s, window);
+        submit(s, "stragglers-" + window, stragglers);
+        close(s, window);
+        Rows all = new Rows(records.width());
+        List.of(records, stragglers).forEach(rows -> all.addRange(rows, 0, rows.size()));
+        return all;
+    }
+
+    private static void apply(Workload.Model model, long window, Rows records) {
+        if (!records.isEmpty()) {
+            model.apply(window, records);
+        }
+    }
+
+    private static void close(Scenario s, long window) {
+        call(s, node -> {
+            node.advanceWatermark((window + 1) * s.windowMillis);
+            return true;
+        });
+        s.await("publish window " + window, () -> call(s, Node::latestWindow).orElse(-1) >= window);
+    }
+
+    private static Rows records(Scenario s, long window) {
+        Rows records = new Rows(s.cluster.plan().inputWidth());
+        IntStream.range(0, 25).forEach(_ -> s.workload.addRecord(records, window * s.windowMillis, s.world.random()));
+        return records;
+    }
+
+    private static Verdict submit(Scenario s, String key, Rows records) {
+        return call(s, node -> node.submit(submission(key, records)));
+    }
+
+    private static Submission submission(String key, Rows records) {
+        return new Submission(key, 0, records, new byte[0]);
+    }
+
+    private static void assertRefused(Scenario s, String cause, Function<Node, ?> request) {
+        assertThat(settle(s, request).exceptionNow()).hasMessageContaining(cause);
+    }
+
+    private static <T> T call(Scenario s, Function<Node, T> request) {
+        return settle(s, request).join();
+    }
+
+    /** Tries random nodes until one answers, or refuses for good. */
+    private static <T> CompletableFuture<T> settle(Scenario s, Function<Node, T> request) {
+        CompletableFuture<T> answer = attempt(s, request);
+        for (int tries = 0; !answer.isDone() || isUnavailable(answer); tries++) {
+            assertThat(tries).as("tries, of which the last gave %s", answer).isLessThan(MAX_TRIES);
+            s.world.sleep(100);
+            answer = attempt(s, request);
+        }
+        return answer;
+    }
+
+    private static boolean isUnavailable(CompletableFuture<?> answer) {
+        return answer.isCompletedExceptionally()
+                && ((EngineException) answer.exceptionNow()).reason() == EngineException.Reason.UNAVAILABLE;
+    }
+
+    private static <T> CompletableFuture<T> attempt(Scenario s, Function<Node, T> request) {
+        CompletableFuture<T> answer = attempt(s, 0, request);
+        s.world.await(answer, 8_000);
+        return answer;
+    }
+
+    /** Starts a call on a random node, which never ends if that node dies. */
+    private static <T> CompletableFuture<T> attempt(Scenario s, long afterMillis, Function<Node, T> request) {
+        Cluster cluster = s.cluster;
+        int node = cluster.anyNode();
+        Node engine = cluster.engine(node);
+        NodeProcess process = cluster.process(node);
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        s.world.after(
+                afterMillis * 1_000,
+                () -> process.start(() -> {
+                    try {
+                        answer.complete(request.apply(engine));
+                    } catch (EngineException e) {
+                        answer.completeExceptionally(e);
+                    }
+                }));
+        return answer;
+    }
+}
