@@ -3,6 +3,7 @@ package dev.windlass.bench;
 import dev.windlass.bench.check.WrongAnswer;
 import dev.windlass.bench.command.ExportCommand;
 import dev.windlass.bench.command.FileCommands;
+import dev.windlass.bench.command.KafkaCommand;
 import dev.windlass.bench.command.ManualCommand;
 import dev.windlass.bench.command.PreloadCommand;
 import dev.windlass.bench.command.ReadsCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.TypeConversionException;
             FileCommands.Ingest.class,
             FileCommands.Replay.class,
             FileCommands.Components.class,
+            KafkaCommand.class,
             PreloadCommand.class,
             ExportCommand.class,
             VerifyCommand.class

@@ -30,7 +30,7 @@ final class LoadOptions {
     @Option(
             names = "--clock",
             description =
-                    "The cluster's clock: wall, manual, or, for local only, kafka: the manual one, with all links sent through Kafka.")
+                    "The cluster's clock: wall, manual, or, for local only, kafka or kafka-wall: the manual or the wall one, with all links sent through Kafka.")
     Run.Clock clock = Run.Clock.WALL;
 
     @Option(

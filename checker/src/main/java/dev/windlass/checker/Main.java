@@ -54,9 +54,8 @@ public final class Main {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Main::duration)
-                .registerConverter(
-                        Scenario.class,
-                        name -> Scenario.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_')))
+                .registerConverter(Scenario.class, name -> Scenario.valueOf(constantOf(name)))
+                .registerConverter(Run.Clock.class, name -> Run.Clock.valueOf(constantOf(name)))
                 .setExecutionExceptionHandler((failure, line, _) -> {
                     if (failure instanceof IOException || failure instanceof IllegalArgumentException) {
                         line.getErr().println("The check could not be made: " + failure);
@@ -65,6 +64,10 @@ public final class Main {
                     }
                     return 2;
                 });
+    }
+
+    private static String constantOf(String word) {
+        return word.toUpperCase(Locale.ROOT).replace('-', '_');
     }
 
     @Command(name = "local", description = "Starts a cluster here, loads it, injects faults and checks the history.")
@@ -102,7 +105,7 @@ public final class Main {
         if (nodeCount < 2 && scenario != Scenario.NONE) {
             throw new IllegalArgumentException("faults need --nodes of 2 or more");
         }
-        if (secure && load.clock == Run.Clock.KAFKA) {
+        if (secure && load.clock.usesKafka()) {
             throw new IllegalArgumentException("--secure cannot be combined with --clock kafka");
         }
         if (Files.exists(directory)) {
@@ -117,7 +120,7 @@ public final class Main {
                 "--secure=" + secure,
                 "--window=" + load.window.toMillis() + "ms",
                 "--grace=" + load.grace.toMillis() + "ms",
-                "--clock=" + (load.clock == Run.Clock.WALL ? "wall" : "manual"));
+                "--clock=" + load.clock.ofCluster());
         try (var cluster = new LocalCluster(start, directory.toAbsolutePath())) {
             Run run = load.run(cluster.urls());
             try (var history = new HistoryFile(file, run);
@@ -130,7 +133,7 @@ public final class Main {
                         command.commandLine().getErr(),
                         load.patience);
                 var recorder = new Recorder(nodes, run, history::add, load.patience);
-                if (load.clock == Run.Clock.KAFKA) {
+                if (load.clock.usesKafka()) {
                     var kafka = new LocalKafka(
                             cluster,
                             directory.toAbsolutePath(),
@@ -178,7 +181,7 @@ public final class Main {
                 .allMatch(url -> url.getHost() != null && url.toString().matches("https?://.*"))) {
             throw new IllegalArgumentException("each of --urls must look like http://HOST:PORT");
         }
-        if (load.clock == Run.Clock.KAFKA) {
+        if (load.clock.usesKafka()) {
             throw new IllegalArgumentException("only 'local' can run with --clock kafka");
         }
         Run run = load.run(urls);

@@ -22,7 +22,7 @@ class FaultsIT {
     /** Long enough for one source to be killed. */
     @Test
     void linksFromKafkaCountOnceThoughASourceIsKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        assertPasses(directory, "none", "--clock=kafka", "--nodes=1", "--duration=20s", "--min-faults=1");
+        assertPasses(directory, "none", "--clock=kafka-wall", "--nodes=1", "--duration=20s", "--min-faults=1");
     }
 
     private static void assertPasses(Path directory, String scenario, String... options) {

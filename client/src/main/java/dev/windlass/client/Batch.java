@@ -1,8 +1,12 @@
 package dev.windlass.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +22,8 @@ import tools.jackson.core.json.JsonWriteFeature;
 public final class Batch {
     /** This many links always fit, whatever their ids. */
     public static final int SAFE_LINKS = 8_000;
+
+    private static final String CSV = "text/csv";
 
     private final String key;
     private final String contentType;
@@ -57,6 +63,33 @@ public final class Batch {
         return new Batch(key, "application/x-ndjson", out.toByteArray(), null);
     }
 
+    /** Like {@link #of}, with the same verdict, in a form that costs a node less to read. The bytes differ from those. */
+    public static Batch compact(String key, List<Link> links) {
+        StringBuilder rows = new StringBuilder();
+        for (Link link : links) {
+            appendQuoted(rows, link.src()).append(',');
+            appendQuoted(rows, link.dst()).append(',').append(link.time());
+            if (link.kind() != null) {
+                appendQuoted(rows.append(','), link.kind());
+            }
+            rows.append('\n');
+        }
+        try {
+            ByteBuffer csv =
+                    UTF_8.newEncoder().encode(CharBuffer.wrap(rows.toString().toCharArray()));
+            byte[] body = new byte[csv.remaining()];
+            csv.get(body);
+            return new Batch(key, CSV, body, null);
+        } catch (CharacterCodingException _) {
+            // Half a surrogate pair has no UTF-8, and its link is still owed a verdict.
+            return of(key, links);
+        }
+    }
+
+    private static StringBuilder appendQuoted(StringBuilder rows, String text) {
+        return rows.append('"').append(text.replace("\"", "\"\"")).append('"');
+    }
+
     /** Encodes links between integer ids, the fastest form. Each takes three elements: src, dst and time. */
     public static Batch ofIntegers(String key, long[] triples) {
         if (triples.length % 3 != 0) {
@@ -69,7 +102,7 @@ public final class Batch {
 
     /** Takes {@code src,dst,time[,kind]} rows in UTF-8. */
     public static Batch ofCsv(String key, byte[] csv) {
-        return new Batch(key, "text/csv", csv.clone(), null);
+        return new Batch(key, CSV, csv.clone(), null);
     }
 
     /**

@@ -32,7 +32,7 @@ public final class LinkWriter implements AutoCloseable {
         final List<Link> links = new ArrayList<>();
 
         Batch batch() {
-            return Batch.of(key, links);
+            return Batch.compact(key, links);
         }
     }
 

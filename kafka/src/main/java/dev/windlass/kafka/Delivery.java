@@ -9,9 +9,9 @@ import dev.windlass.client.WindlassException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,16 +21,16 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
     private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
     private static final int KEY_REUSED = 422;
 
-    /** What a batch came to, and the bookmark after it. */
-    record Outcome(Bookmark next, long accepted, long rejected) {}
+    /** What a batch came to. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Outcome(long[] acceptedTimes, long accepted, long rejected) {}
 
-    Outcome deliver(Feed feed) throws InterruptedException, ExecutionException {
-        Bookmark bookmark = feed.bookmark();
-        Bookmark.Intent intent = Objects.requireNonNull(bookmark.intent());
+    Outcome deliver(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records)
+            throws InterruptedException, ExecutionException {
         List<Link> links = new ArrayList<>();
         List<ConsumerRecord<byte[], byte[]>> origins = new ArrayList<>();
         List<Invalid> invalid = new ArrayList<>();
-        for (ConsumerRecord<byte[], byte[]> record : feed.recordsBefore(intent.endOffset())) {
+        for (ConsumerRecord<byte[], byte[]> record : records) {
             try {
                 links.add(LinkRecords.parse(record));
                 origins.add(record);
@@ -38,7 +38,7 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
                 invalid.add(new Invalid(record, String.valueOf(e.getMessage())));
             }
         }
-        Verdict verdict = send(intent.key(), links);
+        Verdict verdict = send(intent, links);
         // Only now, so that an outage of the cluster does not write the same letters at every attempt.
         List<Future<?>> letters = new ArrayList<>();
         invalid.forEach(each -> letters.add(deadLetters.write(each.record(), "invalid", each.detail())));
@@ -50,20 +50,20 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
         for (Future<?> letter : letters) {
             letter.get();
         }
-        for (int i = 0; i < links.size(); i++) {
-            bookmark =
-                    rejected.get(i) ? bookmark : bookmark.accepting(links.get(i).time());
-        }
-        return new Outcome(bookmark.movedTo(intent.endOffset()), verdict.accepted(), letters.size());
+        long[] acceptedTimes = IntStream.range(0, links.size())
+                .filter(index -> !rejected.get(index))
+                .mapToLong(index -> links.get(index).time())
+                .toArray();
+        return new Outcome(acceptedTimes, verdict.accepted(), letters.size());
     }
 
     private record Invalid(ConsumerRecord<byte[], byte[]> record, String detail) {}
 
-    private Verdict send(String key, List<Link> links) {
+    private Verdict send(Bookmark.Intent intent, List<Link> links) {
         if (links.isEmpty()) {
             return new Verdict(0, List.of());
         }
-        Batch batch = Batch.of(key, links);
+        Batch batch = intent.encode(links);
         if (cluster.isOnManualClock()) {
             // One partition may be far ahead of the watermark without being wrong, but not far ahead of the present.
             long present = cluster.windowOf(System.currentTimeMillis());
@@ -78,7 +78,7 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
             // The key is random, so the cluster has this very batch, from before Kafka dropped some of its records.
             LOG.warn(
                     "Batch {} was sent before compaction or retention changed it. Its dead letters may be missing",
-                    key);
+                    intent.key());
             return new Verdict(0, List.of());
         }
     }

@@ -1,19 +1,28 @@
 package dev.windlass.kafka;
 
 import dev.windlass.client.Batch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** One assigned partition: its bookmark, and the records fetched from there on. */
 final class Feed {
-    private static final long MAX_WAITING_BYTES = 16 << 20;
+    private static final long MAX_BYTES = 16 << 20;
 
-    private final List<ConsumerRecord<byte[], byte[]>> waiting = new ArrayList<>();
+    /** They take about 1 KiB of a commit's metadata, of which a broker allows 4 KiB by default. */
+    private static final int MAX_INTENTS = 16;
+
+    /** The bookmark's first intents, as far as all their records are fetched. */
+    private final Deque<Parcel> parcels = new ArrayDeque<>();
+
+    /** The records after those of the parcels. */
+    private final List<ConsumerRecord<byte[], byte[]>> loose = new ArrayList<>();
+
     private Bookmark bookmark;
     private long position;
-    private long waitingBytes;
+    private long bytes;
 
     Feed(Bookmark bookmark) {
         this.bookmark = bookmark;
@@ -24,47 +33,64 @@ final class Feed {
         return bookmark;
     }
 
+    /** Returns the batches that can be sent once the bookmark is committed, oldest first. */
+    Deque<Parcel> parcels() {
+        return parcels;
+    }
+
     /** Adds records. The position may be past the last, because a transaction's markers take offsets too. */
     void add(List<ConsumerRecord<byte[], byte[]>> records, long nextPosition) {
-        waiting.addAll(records);
-        waitingBytes += bytesOf(records);
+        loose.addAll(records);
+        bytes += bytesOf(records);
         position = nextPosition;
-        if (waiting.isEmpty() && bookmark.intent() == null) {
-            bookmark = bookmark.movedTo(position);
-        }
+        pack();
     }
 
     boolean wantsMore() {
-        Bookmark.Intent intent = bookmark.intent();
-        return (intent != null && position < intent.endOffset())
-                || (waiting.size() < Batch.SAFE_LINKS && waitingBytes < MAX_WAITING_BYTES);
+        return position < bookmark.intendedUntil() || (loose.size() < Batch.SAFE_LINKS && bytes < MAX_BYTES);
     }
 
-    /** Decides on the next batch, unless that is done. It must be committed before it is sent. */
-    void cut() {
-        if (bookmark.intent() == null && !waiting.isEmpty()) {
-            long end =
-                    waiting.get(Math.min(waiting.size(), Batch.SAFE_LINKS) - 1).offset() + 1;
-            bookmark = bookmark.intending(new Bookmark.Intent("kafka-" + UUID.randomUUID(), end));
+    /**
+     * Decides on another batch, if there are records for one. Only a full batch joins others that are under way, since
+     * the cluster must remember each key for an hour.
+     */
+    void cut(boolean mayJoinOthers) {
+        int intents = bookmark.intents().size();
+        boolean isDue = intents == 0
+                ? !loose.isEmpty()
+                : mayJoinOthers
+                        && intents < MAX_INTENTS
+                        && intents == parcels.size()
+                        && loose.size() >= Batch.SAFE_LINKS;
+        if (isDue) {
+            long lastOffset =
+                    loose.get(Math.min(loose.size(), Batch.SAFE_LINKS) - 1).offset();
+            bookmark = bookmark.intending(Bookmark.Intent.until(lastOffset + 1));
+            pack();
         }
     }
 
-    /** Tells whether there is an intended batch, and all its records are fetched. */
-    boolean hasBatch() {
-        Bookmark.Intent intent = bookmark.intent();
-        return intent != null && position >= intent.endOffset();
+    /** Moves on past the oldest batch, which has its verdict. */
+    void settle(Delivery.Outcome outcome) {
+        bytes -= bytesOf(parcels.removeFirst().records());
+        bookmark = bookmark.settling(outcome.acceptedTimes());
+        pack();
     }
 
-    List<ConsumerRecord<byte[], byte[]>> recordsBefore(long endOffset) {
-        return waiting.stream().takeWhile(record -> record.offset() < endOffset).toList();
-    }
-
-    /** Moves on past a batch that has its verdict. */
-    void settle(Bookmark next) {
-        List<ConsumerRecord<byte[], byte[]>> settled = recordsBefore(next.offset());
-        waitingBytes -= bytesOf(settled);
-        waiting.subList(0, settled.size()).clear();
-        bookmark = waiting.isEmpty() ? next.movedTo(position) : next;
+    private void pack() {
+        List<Bookmark.Intent> intents = bookmark.intents();
+        while (parcels.size() < intents.size()
+                && position >= intents.get(parcels.size()).endOffset()) {
+            Bookmark.Intent intent = intents.get(parcels.size());
+            List<ConsumerRecord<byte[], byte[]>> records = loose.stream()
+                    .takeWhile(record -> record.offset() < intent.endOffset())
+                    .toList();
+            loose.subList(0, records.size()).clear();
+            parcels.add(new Parcel(intent, records));
+        }
+        if (intents.isEmpty() && loose.isEmpty()) {
+            bookmark = bookmark.movedTo(position);
+        }
     }
 
     private static long bytesOf(List<ConsumerRecord<byte[], byte[]>> records) {

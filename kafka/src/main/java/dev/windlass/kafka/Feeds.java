@@ -17,6 +17,9 @@ import org.apache.kafka.common.TopicPartition;
 final class Feeds implements ConsumerRebalanceListener {
     private static final Duration QUIET_POLL = Duration.ofMillis(50);
 
+    /** Bounds how long a verdict goes unnoticed. */
+    private static final Duration BUSY_POLL = Duration.ofMillis(5);
+
     private final Consumer<byte[], byte[]> consumer;
     private final Map<TopicPartition, Feed> feeds = new HashMap<>();
     private final Map<TopicPartition, Bookmark> committed = new HashMap<>();
@@ -29,10 +32,15 @@ final class Feeds implements ConsumerRebalanceListener {
         return feeds.values();
     }
 
-    /** Fetches what has arrived, until each feed has enough for a batch. If asked, it waits a moment for some. */
-    void fetch(boolean mayWait) {
+    /** Returns how many batches are waiting for their verdict, or for that of an earlier one. */
+    int parcels() {
+        return feeds.values().stream().mapToInt(feed -> feed.parcels().size()).sum();
+    }
+
+    /** Fetches what arrives within a moment, until each feed has enough for another batch. */
+    void fetch() {
         openAssigned();
-        Duration timeout = mayWait ? QUIET_POLL : Duration.ZERO;
+        Duration timeout = parcels() == 0 ? QUIET_POLL : BUSY_POLL;
         for (int poll = 0; poll <= 2 * feeds.size(); poll++, timeout = Duration.ZERO) {
             feeds.forEach((partition, feed) -> {
                 if (feed.wantsMore()) {

@@ -4,16 +4,13 @@ import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import java.net.HttpURLConnection;
-import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -22,6 +19,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,35 +27,32 @@ import org.slf4j.LoggerFactory;
 /**
  * Feeds a cluster from a Kafka topic, as one member of a consumer group.
  *
- * <p>Each round commits, for each partition, the key and the last offset of its next batch; sends the batches; writes
- * dead letters; and only then commits the offsets past them. Whoever takes over a partition finds the intended batch in the
- * commit and sends exactly that again, so the cluster counts it once. A member that has lost a partition cannot commit,
- * and so can never send a batch that its successor does not know of.
+ * <p>The source commits the key and the last offset of a batch; sends it; writes its dead letters; and only then commits
+ * the offset past it. Whoever takes over a partition finds the intended batches in the commit and sends exactly those
+ * again, so the cluster counts them once. A member that has lost a partition cannot commit, and so can never send a batch
+ * that its successor does not know of.
  *
- * <p>On the manual clock the source also closes the windows: see {@link Watermark}.
+ * <p>The source also decides when windows may close: see {@link Watermark}.
  */
 public final class KafkaSource {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
-    private static final Duration MIN_WATERMARK_INTERVAL = Duration.ofMillis(100);
+
+    /** Past this many batches, a partition gets another only if it has none. */
+    private static final int MAX_UNDER_WAY = 32;
 
     /** A conflict is a watermark call that lost a race with the switch to the wall clock. */
     private static final Set<Integer> PASSING = Set.of(WindlassException.NO_ANSWER, HttpURLConnection.HTTP_CONFLICT);
 
     private final SourceSettings settings;
     private final WindlassClient client;
-    private final Watermark watermark;
     private final LongAdder accepted = new LongAdder();
     private final LongAdder rejected = new LongAdder();
     private volatile boolean stopping;
-    private long lastWatermarkNanos = System.nanoTime();
-    private long watermarkIntervalNanos;
-    private long nanosAtCluster;
 
     /** The source outlasts any outage. The client's patience is only how soon it notices {@link #stop} during one. */
     public KafkaSource(SourceSettings settings, WindlassClient client) {
         this.settings = settings;
         this.client = client;
-        watermark = new Watermark(settings);
     }
 
     /**
@@ -67,35 +62,43 @@ public final class KafkaSource {
      */
     public void run() throws InterruptedException {
         Status cluster = client.status();
-        if (!cluster.isOnManualClock()) {
-            LOG.warn(
-                    "The cluster is on the wall clock, so a lagging partition cannot hold a window open past the grace");
-        }
         try (Topics topics = new Topics(settings)) {
             topics.prepare();
+            Closer closer = new Closer(settings, client, topics, cluster);
             try (Consumer<byte[], byte[]> consumer = newConsumer();
-                    DeadLetters deadLetters = new DeadLetters(settings);
-                    ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+                    DeadLetters deadLetters = new DeadLetters(settings)) {
                 Feeds feeds = new Feeds(consumer);
                 consumer.subscribe(List.of(settings.topic()), feeds);
-                for (boolean busy = false; !stopping; ) {
-                    try {
-                        feeds.fetch(!busy);
-                        busy = sendRound(feeds, new Delivery(client, deadLetters, cluster), senders);
-                        cluster = closeWindows(cluster, topics, consumer);
-                    } catch (RetriableException
-                            | RebalanceInProgressException
-                            | CommitFailedException
-                            | WindlassException e) {
-                        tolerate(e);
-                        busy = false;
+                try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+                    while (!stopping) {
+                        tolerating(closer, () -> {
+                            closer.look(consumer);
+                            feeds.fetch();
+                            settle(feeds);
+                            send(feeds, closer, new Delivery(client, deadLetters, closer.cluster()), senders);
+                        });
                     }
                 }
+                settle(feeds);
+                tolerating(closer, feeds::commit);
             }
         }
     }
 
-    /** Makes {@link #run} return after its current round. Any thread may call it. */
+    private interface Step {
+        void run() throws InterruptedException;
+    }
+
+    private static void tolerating(Closer closer, Step step) throws InterruptedException {
+        try {
+            step.run();
+        } catch (RetriableException | RebalanceInProgressException | CommitFailedException | WindlassException e) {
+            tolerate(e);
+            closer.noteOutage();
+        }
+    }
+
+    /** Makes {@link #run} return once the batches under way have ended. Any thread may call it. */
     public void stop() {
         stopping = true;
     }
@@ -113,7 +116,10 @@ public final class KafkaSource {
     private Consumer<byte[], byte[]> newConsumer() {
         Map<String, Object> config = new HashMap<>(Map.of(
                 ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 8_000,
-                ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50,
+                // A broker gets one fetch at a time, so a busy partition waits out each fetch for the idle ones.
+                ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20,
+                ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 4 << 20,
+                ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE,
                 // These two bound how long a crashed member's partitions, and new ones, go unread.
                 ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000,
                 ConsumerConfig.METADATA_MAX_AGE_CONFIG, 2_000));
@@ -126,69 +132,39 @@ public final class KafkaSource {
         return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    /** Sends one batch of each partition that has one, and tells whether there were any. */
-    private boolean sendRound(Feeds feeds, Delivery delivery, ExecutorService senders) throws InterruptedException {
-        Status cluster = delivery.cluster();
+    /** Takes the verdicts that have come, in the order of each partition's batches. */
+    private void settle(Feeds feeds) {
+        for (Feed feed : feeds.all()) {
+            for (Parcel parcel : List.copyOf(feed.parcels())) {
+                try {
+                    parcel.outcome()
+                            .filter(_ -> parcel == feed.parcels().getFirst())
+                            .ifPresent(outcome -> {
+                                feed.settle(outcome);
+                                accepted.add(outcome.accepted());
+                                rejected.add(outcome.rejected());
+                            });
+                } catch (RetriableException | WindlassException e) {
+                    tolerate(e);
+                }
+            }
+        }
+    }
+
+    private static void send(Feeds feeds, Closer closer, Delivery delivery, ExecutorService senders) {
+        // Those that are furthest behind keep the windows open, so they get the room first.
         feeds.all().stream()
-                .filter(feed -> !cluster.isOnManualClock()
-                        || !watermark.isFarAhead(feed.bookmark().time(), cluster))
-                .forEach(Feed::cut);
+                .filter(feed -> !closer.isFarAhead(feed))
+                .sorted(Comparator.comparingLong(feed -> feed.bookmark().time()))
+                .forEach(feed -> feed.cut(feeds.parcels() < MAX_UNDER_WAY));
         feeds.commit();
-        List<Feed> ready = feeds.all().stream().filter(Feed::hasBatch).toList();
-        long start = System.nanoTime();
-        List<Future<Delivery.Outcome>> outcomes = senders.invokeAll(ready.stream()
-                .<Callable<Delivery.Outcome>>map(feed -> () -> delivery.deliver(feed))
-                .toList());
-        nanosAtCluster += System.nanoTime() - start;
-        for (int i = 0; i < ready.size(); i++) {
-            Delivery.Outcome outcome = resultOf(outcomes.get(i));
-            ready.get(i).settle(outcome.next());
-            accepted.add(outcome.accepted());
-            rejected.add(outcome.rejected());
-        }
-        feeds.commit();
-        return !ready.isEmpty();
+        feeds.all().forEach(feed -> feed.parcels().forEach(parcel -> parcel.send(delivery, senders)));
     }
 
-    /** Moves the watermark if it is time to look, and returns the cluster's status as of then. */
-    private Status closeWindows(Status lastStatus, Topics topics, Consumer<?, ?> consumer) throws InterruptedException {
-        if (!lastStatus.isOnManualClock() || System.nanoTime() - lastWatermarkNanos < watermarkIntervalNanos) {
-            return lastStatus;
-        }
-        long waitedNanos = System.nanoTime() - lastWatermarkNanos - nanosAtCluster;
-        Status cluster = client.status();
-        long start = System.nanoTime();
-        long nowMillis = System.currentTimeMillis();
-        // A hold is for a lagging partition. An outage of the cluster, or of all of Kafka, must not use it up.
-        Duration waited = Duration.ofNanos(cluster.ready() ? waitedNanos : 0);
-        lastWatermarkNanos = start;
-        nanosAtCluster = 0;
-        long firstOpen = watermark.advance(topics.sightings(consumer), cluster, nowMillis, waited);
-        // An unreachable partition makes each look slow, and the others still need their share of the time.
-        watermarkIntervalNanos = Math.max(MIN_WATERMARK_INTERVAL.toNanos(), 2 * (System.nanoTime() - start));
-        Long clusterFirstOpen = cluster.firstOpenWindow();
-        if (cluster.isOnManualClock() && clusterFirstOpen != null && firstOpen > clusterFirstOpen) {
-            client.advanceWatermark(cluster.startOf(firstOpen));
-            nanosAtCluster = System.nanoTime() - start;
-        }
-        return cluster;
-    }
-
-    private void tolerate(RuntimeException failure) {
+    private static void tolerate(RuntimeException failure) {
         if (failure instanceof WindlassException refusal && !PASSING.contains(refusal.status())) {
             throw failure;
         }
         LOG.info("Will try again: {}", failure.getMessage());
-        lastWatermarkNanos = System.nanoTime();
-        nanosAtCluster = 0;
-    }
-
-    private static <T> T resultOf(Future<T> done) throws InterruptedException {
-        try {
-            return done.get();
-        } catch (ExecutionException e) {
-            Throwable cause = e.getCause() instanceof ExecutionException letter ? letter.getCause() : e.getCause();
-            throw cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
-        }
     }
 }

@@ -27,8 +27,10 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Asks the brokers about the topic as a whole, including partitions that other members of the group read. */
 final class Topics implements AutoCloseable {
+    static final Duration END_OFFSET_PATIENCE = Duration.ofSeconds(1);
+
     private static final int FIRST_ANSWER_MILLIS = 15_000;
-    private static final int END_OFFSET_MILLIS = 1_000;
+    private static final long UNREACHABLE = Long.MAX_VALUE;
 
     private final Admin admin;
     private final SourceSettings settings;
@@ -84,13 +86,15 @@ final class Topics implements AutoCloseable {
         // With the default isolation, a partition with a transaction still open has not caught up.
         ListOffsetsResult ends = admin.listOffsets(
                 partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.latest())),
-                new ListOffsetsOptions().timeoutMs(END_OFFSET_MILLIS));
+                new ListOffsetsOptions().timeoutMs((int) END_OFFSET_PATIENCE.toMillis()));
         List<Watermark.Sighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata commit = commits.get(partition);
             Bookmark bookmark = commit == null ? Bookmark.at(0) : Bookmark.of(commit);
-            boolean caughtUp = bookmark.offset() >= endOf(ends.partitionResult(partition));
-            sightings.add(new Watermark.Sighting(partition.partition(), bookmark.offset(), bookmark.time(), caughtUp));
+            long end = endOf(ends.partitionResult(partition));
+            boolean sending = !bookmark.intents().isEmpty() && end != UNREACHABLE;
+            sightings.add(new Watermark.Sighting(
+                    partition.partition(), bookmark.offset(), bookmark.time(), bookmark.offset() >= end, sending));
         }
         return sightings;
     }
@@ -101,7 +105,7 @@ final class Topics implements AutoCloseable {
             return end.get().offset();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof RetriableException) {
-                return Long.MAX_VALUE;
+                return UNREACHABLE;
             }
             throw new KafkaException("Cannot read the topic's end offsets", e.getCause());
         }

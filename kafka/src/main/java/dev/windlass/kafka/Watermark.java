@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
  * Decides which windows may close. It reads no clock and does no I/O.
  *
  * <p>A window closes when every partition that holds it has passed its end by the grace. A partition stops holding when it
- * is idle, or when it has kept one window waiting for the longest hold. It holds again once it has caught up.
+ * is idle, or when it has kept one window waiting for the longest hold. It holds again once it has caught up. On
+ * the wall clock, time passes whether or not any partition shows it.
  */
 final class Watermark {
     private static final Logger LOG = LoggerFactory.getLogger(Watermark.class);
@@ -25,14 +26,16 @@ final class Watermark {
      * @param offset that of its bookmark
      * @param time that of its bookmark
      * @param caughtUp whether it was seen to have nothing left to read
+     * @param sending whether it has a batch that only waits for the cluster's verdict
      */
-    record Sighting(int partition, long offset, long time, boolean caughtUp) {}
+    record Sighting(int partition, long offset, long time, boolean caughtUp, boolean sending) {}
 
     private record Rest(long offset, long sinceMillis) {}
 
     private final SourceSettings settings;
     private final Map<Integer, Rest> resting = new HashMap<>();
     private final Set<Integer> leftBehind = new HashSet<>();
+    private List<Sighting> lastSightings = List.of();
     private long firstOpenWindow;
     private long slowestWindow = Long.MAX_VALUE;
     private Duration held = Duration.ZERO;
@@ -46,20 +49,23 @@ final class Watermark {
      * Returns the first window that has to stay open.
      *
      * @param nowMillis a moment before the sightings
-     * @param waited the time since the last call, without what was spent waiting for the cluster
+     * @param waited the time since the last call, without any outage
      */
     long advance(List<Sighting> sightings, Status cluster, long nowMillis, Duration waited) {
         Long clusterFirstOpen = cluster.firstOpenWindow();
         moveTo(clusterFirstOpen == null ? 0 : clusterFirstOpen);
-        held = holding ? held.plus(waited) : Duration.ZERO;
+        boolean waitsForCluster = sightings.stream().anyMatch(sighting -> isHeldUpByCluster(sighting, cluster));
+        lastSightings = sightings;
+        held = holding ? held.plus(waitsForCluster ? Duration.ZERO : waited) : Duration.ZERO;
         boolean outOfPatience = held.compareTo(settings.maxHold()) >= 0;
-        long fastest = -1;
+        boolean live = settings.live() || !cluster.isOnManualClock();
+        long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
         slowestWindow = Long.MAX_VALUE;
         for (Sighting sighting : sightings) {
-            long time = settings.live() && sighting.caughtUp() ? nowMillis : Math.clamp(sighting.time(), 0, nowMillis);
-            long window = cluster.windowOf(time - settings.grace().toMillis());
+            long time = live && sighting.caughtUp() ? nowMillis : Math.clamp(sighting.time(), 0, nowMillis);
+            long window = windowReached(time, cluster);
             fastest = Math.max(fastest, window);
-            boolean idle = isIdle(sighting, nowMillis) && !settings.live();
+            boolean idle = isIdle(sighting, nowMillis) && !live;
             if (window > firstOpenWindow || sighting.caughtUp()) {
                 leftBehind.remove(sighting.partition());
             }
@@ -81,8 +87,19 @@ final class Watermark {
 
     /** Tells whether a partition should wait for the others, so that the cluster need not keep many windows open. */
     boolean isFarAhead(long time, Status cluster) {
-        long window = cluster.windowOf(Math.max(time, 0) - settings.grace().toMillis());
-        return window - cluster.futureWindows() > Math.max(slowestWindow, firstOpenWindow);
+        return windowReached(time, cluster) - cluster.futureWindows() > Math.max(slowestWindow, firstOpenWindow);
+    }
+
+    private long windowReached(long time, Status cluster) {
+        return cluster.windowOf(Math.max(time, 0) - settings.grace().toMillis());
+    }
+
+    /** Tells whether a partition keeps the window open only because it has had no verdict since the last call. */
+    private boolean isHeldUpByCluster(Sighting sighting, Status cluster) {
+        return sighting.sending()
+                && windowReached(sighting.time(), cluster) <= firstOpenWindow
+                && !leftBehind.contains(sighting.partition())
+                && lastSightings.contains(sighting);
     }
 
     private void moveTo(long window) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.client.Batch;
 import dev.windlass.client.ClientOptions;
+import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +106,45 @@ class KafkaSourceTest {
     }
 
     @Test
+    void manyBatchesOfOnePartitionAreUnderWayAndEachCountsOnceAfterATakeover() throws Exception {
+        int links = 5 * Batch.SAFE_LINKS;
+        cluster.losesReply = () -> true;
+        produce(0, 0, links, 0);
+        Running first = start(NEVER, NEVER);
+        await(() -> cluster.accepted().size() > 3 * Batch.SAFE_LINKS);
+        first.stop();
+        assertThat(committedOffsets()).isZero();
+
+        produce(0, links, links + 10, 0);
+        Random random = new Random(3);
+        cluster.losesReply = random::nextBoolean;
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == links + 10);
+        assertThat(cluster.accepted().stream().sorted().toList())
+                .isEqualTo(ids(links + 10).stream().sorted().toList());
+    }
+
+    @Test
+    void aBatchThatTheFirstReleaseLeftUnfinishedCountsOnce() throws Exception {
+        produce(0, 0, 3, 0);
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            client.send(Batch.of("kafka-1", List.of(new Link("0", "hub", 0), new Link("1", "hub", 0)))
+                    .acceptedUntil(1));
+        }
+        admin.alterConsumerGroupOffsets(
+                        topic,
+                        Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0, "windlass 1 0 0 kafka-1 2")))
+                .all()
+                .get();
+
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 3);
+        assertThat(cluster.accepted()).isEqualTo(ids(3));
+    }
+
+    @Test
     void everyLinkCountsOnceThroughRebalancesAndLostReplies() throws Exception {
         Random random = new Random(7);
         cluster.losesReply = () -> random.nextInt(3) == 0;
@@ -169,6 +210,39 @@ class KafkaSourceTest {
             produce(0, 0, 2, 5_000);
             start(Duration.ZERO, Duration.ofMillis(500));
             await(() -> cluster.firstOpenWindow() == 5);
+
+            lagging.commitTransaction();
+        }
+
+        assertThat(deadLetters(1)).singleElement().asString().startsWith("late");
+    }
+
+    @Test
+    void onTheWallClockALaggingPartitionHoldsItsWindowAndAnIdleOneDoesNot() throws Exception {
+        long time = System.currentTimeMillis();
+        long window = time / ModelCluster.WINDOW_MILLIS;
+        try (KafkaProducer<String, String> lagging = openTransactionWith(link(0, time))) {
+            start(NEVER, NEVER);
+            await(cluster::isHeld);
+            cluster.useWallClock();
+            Thread.sleep(2 * ModelCluster.WINDOW_MILLIS);
+            assertThat(cluster.firstOpenWindow()).isLessThanOrEqualTo(window);
+
+            lagging.commitTransaction();
+        }
+
+        await(() -> cluster.firstOpenWindow() > window + 2);
+        assertThat(cluster.accepted()).isEqualTo(ids(1));
+    }
+
+    @Test
+    void onTheWallClockTheHoldIsBoundedToo() throws Exception {
+        long time = System.currentTimeMillis();
+        try (KafkaProducer<String, String> lagging = openTransactionWith(link(0, time))) {
+            start(NEVER, Duration.ofMillis(500));
+            await(cluster::isHeld);
+            cluster.useWallClock();
+            await(() -> cluster.firstOpenWindow() > time / ModelCluster.WINDOW_MILLIS);
 
             lagging.commitTransaction();
         }

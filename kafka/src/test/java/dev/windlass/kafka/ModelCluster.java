@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The write side of a cluster on the manual clock, which can take a batch and then lose its own reply. */
+/** The write side of a cluster, which can take a batch and then lose its own reply. */
 final class ModelCluster implements AutoCloseable {
     static final long WINDOW_MILLIS = 1_000;
 
@@ -30,6 +30,8 @@ final class ModelCluster implements AutoCloseable {
     private final Map<String, Decided> decided = new HashMap<>();
     private final List<String> accepted = new ArrayList<>();
     private long firstOpenWindow;
+    private boolean onWallClock;
+    private long heldWindow = Long.MAX_VALUE;
 
     ModelCluster() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -47,14 +49,27 @@ final class ModelCluster implements AutoCloseable {
     }
 
     synchronized long firstOpenWindow() {
+        if (onWallClock) {
+            long present = System.currentTimeMillis() / WINDOW_MILLIS;
+            firstOpenWindow = Math.max(firstOpenWindow, Math.min(heldWindow, present));
+        }
         return firstOpenWindow;
+    }
+
+    synchronized boolean isHeld() {
+        return heldWindow != Long.MAX_VALUE;
+    }
+
+    synchronized void useWallClock() {
+        onWallClock = true;
     }
 
     private synchronized void handle(HttpExchange exchange) throws IOException {
         String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
         switch (exchange.getRequestURI().getPath()) {
             case "/v1/links" -> {
-                long until = Long.parseLong(exchange.getRequestURI().getQuery().replace("until=", ""));
+                String query = exchange.getRequestURI().getQuery();
+                long until = query == null ? Long.MAX_VALUE : Long.parseLong(query.replace("until=", ""));
                 Decided first = decided.computeIfAbsent(
                         exchange.getRequestHeaders().getFirst("Idempotency-Key"),
                         _ -> new Decided(body, decide(body, until)));
@@ -66,6 +81,11 @@ final class ModelCluster implements AutoCloseable {
                         firstOpenWindow, JSON.readTree(body).get("time").asLong() / WINDOW_MILLIS);
                 reply(exchange, 200, Map.of());
             }
+            case String path
+            when path.startsWith("/v1/holds/") -> {
+                heldWindow = Long.parseLong(exchange.getRequestURI().getQuery().split("[=&]", -1)[1]) / WINDOW_MILLIS;
+                reply(exchange, 200, Map.of());
+            }
             default ->
                 reply(
                         exchange,
@@ -74,13 +94,13 @@ final class ModelCluster implements AutoCloseable {
                                 "ready",
                                 true,
                                 "clock",
-                                "manual",
+                                onWallClock ? "wall" : "manual",
                                 "window_ms",
                                 WINDOW_MILLIS,
                                 "future_windows",
                                 8,
                                 "first_open_window",
-                                firstOpenWindow,
+                                firstOpenWindow(),
                                 "nodes",
                                 List.of()));
         }
@@ -88,16 +108,25 @@ final class ModelCluster implements AutoCloseable {
 
     private Object decide(String body, long until) {
         List<Object> rejected = new ArrayList<>();
-        List<JsonNode> links = body.lines().map(JSON::readTree).toList();
+        List<String[]> links = body.lines().map(ModelCluster::srcAndTime).toList();
         for (int index = 0; index < links.size(); index++) {
-            long time = links.get(index).get("time").asLong();
-            if (time < firstOpenWindow * WINDOW_MILLIS || time >= until) {
+            long time = Long.parseLong(links.get(index)[1]);
+            if (time < firstOpenWindow() * WINDOW_MILLIS || time >= until) {
                 rejected.add(Map.of("index", index, "reason", time >= until ? "future" : "late"));
             } else {
-                accepted.add(links.get(index).get("src").asString());
+                accepted.add(links.get(index)[0]);
             }
         }
         return Map.of("accepted", links.size() - rejected.size(), "rejected", rejected);
+    }
+
+    private static String[] srcAndTime(String line) {
+        if (line.startsWith("{")) {
+            JsonNode link = JSON.readTree(line);
+            return new String[] {link.get("src").asString(), link.get("time").asString()};
+        }
+        String[] fields = line.replace("\"", "").split(",", -1);
+        return new String[] {fields[0], fields[2]};
     }
 
     private static void reply(HttpExchange exchange, int status, Object value) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Status;
+import dev.windlass.kafka.Bookmark.Intent;
 import dev.windlass.kafka.Watermark.Sighting;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.junit.jupiter.api.Test;
 class WatermarkTest {
     private static final Status CLUSTER = new Status(true, true, null, 0L, "", "manual", 10_000, 8, List.of());
 
+    private static final Status WALL_CLOCK = new Status(true, true, null, 98L, "", "wall", 10_000, 8, List.of());
+
+    private Status cluster = CLUSTER;
     private Watermark watermark = watermark(false);
     private long nowSeconds = 1_000;
 
@@ -52,18 +56,44 @@ class WatermarkTest {
     }
 
     @Test
+    void onTheWallClockTheBoundRunsOutThoughEveryPartitionLags() {
+        cluster = WALL_CLOCK;
+
+        assertThat(after(0, lagging(0, 985), lagging(1, 986))).isEqualTo(98);
+        assertThat(after(59, lagging(0, 985), lagging(1, 986))).isEqualTo(98);
+        assertThat(after(1, lagging(0, 985), lagging(1, 986))).isEqualTo(105);
+        assertThat(after(10, caughtUp(0, 985), caughtUp(1, 986))).isEqualTo(106);
+    }
+
+    @Test
+    void timeInWhichTheClusterGivesTheLaggardNoVerdictDoesNotCount() {
+        Sighting pushedBack = new Sighting(0, 5, 5_000, false, true);
+
+        assertThat(after(0, pushedBack, lagging(1, 55))).isZero();
+        assertThat(after(600, pushedBack, lagging(1, 55))).isZero();
+        assertThat(after(60, new Sighting(0, 6, 5_000, false, true), lagging(1, 55)))
+                .isEqualTo(5);
+    }
+
+    @Test
     void oneLinkFromAFastClockDoesNotMoveAPartitionsTime() {
-        assertThat(Bookmark.at(0).accepting(5).accepting(900).accepting(6).time())
+        assertThat(Bookmark.at(0).intending(Intent.until(3)).settling(5, 900, 6).time())
                 .isEqualTo(6);
     }
 
     @Test
     void aBookmarkSurvivesACommitAndANewerFormatIsRefused() {
-        Bookmark bookmark = Bookmark.at(3).accepting(5).intending(new Bookmark.Intent("key", 9));
+        Bookmark bookmark = Bookmark.at(3)
+                .intending(Intent.until(5))
+                .settling(7, 8)
+                .intending(Intent.until(9))
+                .intending(Intent.until(12));
 
         assertThat(Bookmark.of(bookmark.toCommit())).isEqualTo(bookmark);
         assertThat(Bookmark.of(new OffsetAndMetadata(4))).isEqualTo(Bookmark.at(4));
-        assertThatThrownBy(() -> Bookmark.of(new OffsetAndMetadata(4, "windlass 2 x")))
+        assertThat(Bookmark.of(new OffsetAndMetadata(4, "windlass 1 5 6 kafka-1 9")))
+                .isEqualTo(new Bookmark(4, 5, 6, List.of(new Intent("kafka-1", 9))));
+        assertThatThrownBy(() -> Bookmark.of(new OffsetAndMetadata(4, "windlass 3 x")))
                 .hasMessageContaining("newer");
     }
 
@@ -81,14 +111,14 @@ class WatermarkTest {
 
     private long after(long seconds, Sighting... sightings) {
         nowSeconds += seconds;
-        return watermark.advance(List.of(sightings), CLUSTER, 1_000 * nowSeconds, Duration.ofSeconds(seconds));
+        return watermark.advance(List.of(sightings), cluster, 1_000 * nowSeconds, Duration.ofSeconds(seconds));
     }
 
     private static Sighting lagging(int partition, long seconds) {
-        return new Sighting(partition, seconds, 1_000 * seconds, false);
+        return new Sighting(partition, seconds, 1_000 * seconds, false, false);
     }
 
     private static Sighting caughtUp(int partition, long seconds) {
-        return new Sighting(partition, seconds, 1_000 * seconds, true);
+        return new Sighting(partition, seconds, 1_000 * seconds, true, false);
     }
 }

@@ -25,9 +25,15 @@ public final class FileCommands {
             name = "ingest",
             description = "Times 'windlass ingest' of the windows as one CSV file, after any preload.")
     public static final class Ingest extends ManualClockCommand {
+        @Option(names = "--dates", description = "Writes the times in RFC 3339.")
+        boolean dates;
+
+        @Option(names = "--gzip", description = "Compresses the file.")
+        boolean gzip;
+
         @Override
         void execute(LongFunction<Run> runs) throws IOException, InterruptedException {
-            FileBenchmarks.ingest(runs.apply(0), inFlight, newCluster.scratch);
+            FileBenchmarks.ingest(runs.apply(0), inFlight, new FileBenchmarks.Form(dates, gzip), newCluster.scratch);
         }
     }
 

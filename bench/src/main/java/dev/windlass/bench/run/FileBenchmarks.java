@@ -1,5 +1,7 @@
 package dev.windlass.bench.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.windlass.bench.check.Audit;
 import dev.windlass.bench.check.Claim;
 import dev.windlass.bench.check.Digest;
@@ -14,21 +16,25 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.zip.GZIPOutputStream;
 
 /** Times the commands that read a file, from the start of their process. */
 public final class FileBenchmarks {
     private static final int LINKS_PER_WRITE = 20_000;
 
+    /** How a generated file is written. */
+    public record Form(boolean dates, boolean gzip) {}
+
     private FileBenchmarks() {}
 
     /** Sends the measured windows as one CSV file, after any preload. */
-    public static void ingest(Run run, int inFlight, Path scratch) throws IOException, InterruptedException {
+    public static void ingest(Run run, int inFlight, Form form, Path scratch) throws IOException, InterruptedException {
         run.preload(inFlight);
-        Path file = write(run.plan(), scratch);
+        Path file = write(run.plan(), form, scratch);
         try {
             long rows = run.plan().measured().stream()
                     .mapToLong(window -> window.traffic().links())
@@ -53,7 +59,7 @@ public final class FileBenchmarks {
 
     public static void components(Plan plan, int repeats, Path scratch, PrintWriter out)
             throws IOException, InterruptedException {
-        Path file = write(plan, scratch);
+        Path file = write(plan, new Form(false, false), scratch);
         try {
             // Builds the product, if that is due.
             var _ = new Windlass("--version").run(BodyReader::line);
@@ -97,17 +103,30 @@ public final class FileBenchmarks {
         return "--url=" + run.target().urls().getFirst();
     }
 
-    private static Path write(Plan plan, Path scratch) throws IOException {
+    private static Path write(Plan plan, Form form, Path scratch) throws IOException {
         Path file = Files.createTempFile(Files.createDirectories(scratch), "windlass-bench-", ".csv");
-        Files.writeString(file, "src,dst,time_ms\n");
         Batches batches = new Batches(plan, Encoding.CSV, LINKS_PER_WRITE);
-        try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+        try (OutputStream plain = Files.newOutputStream(file);
+                OutputStream out = form.gzip() ? new GZIPOutputStream(plain, 1 << 16) : plain) {
+            out.write((form.dates() ? "src,dst,time\n" : "src,dst,time_ms\n").getBytes(UTF_8));
             for (Plan.Window window : plan.measured()) {
                 for (int number = 0; number < batches.count(window); number++) {
-                    out.write(batches.make(window, number).body());
+                    byte[] rows = batches.make(window, number).body();
+                    out.write(form.dates() ? withDates(rows) : rows);
                 }
             }
         }
         return file;
+    }
+
+    private static byte[] withDates(byte[] rows) {
+        StringBuilder text = new StringBuilder();
+        new String(rows, UTF_8).lines().forEach(row -> {
+            int time = row.lastIndexOf(',') + 1;
+            text.append(row, 0, time)
+                    .append(Instant.ofEpochMilli(Long.parseLong(row.substring(time))))
+                    .append('\n');
+        });
+        return text.toString().getBytes(UTF_8);
     }
 }

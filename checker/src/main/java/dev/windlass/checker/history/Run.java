@@ -11,6 +11,17 @@ public record Run(Traffic traffic, Clock clock, List<URI> urls, Set<ReadKind> re
         WALL,
         MANUAL,
         /** The manual clock, moved by live Kafka sources that bring all the links. To a client it acts as the wall clock. */
-        KAFKA
+        KAFKA,
+        /** The wall clock, with all the links brought by Kafka sources, which hold the windows open. */
+        KAFKA_WALL;
+
+        public boolean usesKafka() {
+            return this == KAFKA || this == KAFKA_WALL;
+        }
+
+        /** Returns the value of the cluster's own option. */
+        public String ofCluster() {
+            return this == WALL || this == KAFKA_WALL ? "wall" : "manual";
+        }
     }
 }

@@ -2,7 +2,6 @@ package dev.windlass.checker.verify;
 
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
-import dev.windlass.checker.history.Run;
 import dev.windlass.checker.traffic.Batch;
 import dev.windlass.checker.traffic.Links;
 import dev.windlass.checker.traffic.Listed;
@@ -143,7 +142,7 @@ final class VerdictChecks {
 
     /** A source can hold a window open only for links that are in Kafka, or get there within the grace. */
     private boolean reachedKafkaLate(Batch batch, Event.Answered answer) {
-        return history.run().clock() == Run.Clock.KAFKA
+        return history.run().clock().usesKafka()
                 && answer.call().startUs() / 1000 > batch.timeMs() - Traffic.TIMELY_MS + traffic.graceMs();
     }
 

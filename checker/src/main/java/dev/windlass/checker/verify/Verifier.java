@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
 import dev.windlass.checker.history.ReadKind;
-import dev.windlass.checker.history.Run;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -119,7 +118,7 @@ public final class Verifier {
         atLeast("accepted links", report.links().getOrDefault(VerdictChecks.ACCEPTED, 0L), limits.minLinks());
         atLeast("windows", report.windows(), limits.minWindows());
         atLeast("faults", Report.total(report.faults()), limits.minFaults());
-        if (history.run().clock() != Run.Clock.KAFKA) {
+        if (!history.run().clock().usesKafka()) {
             atLeast("repeated verdicts", report.repeatedVerdicts(), 1);
             atLeast("keys with another body", report.reusedKeys(), 1);
         }

@@ -69,14 +69,16 @@ final class WallCloser {
             predecessorAliveAt = now - Math.max(0, clusterTime - control.aliveAt());
             noteOutage(now - Math.max(0, clusterTime - Math.min(control.aliveAt(), settings.startOf(firstOpen + 1))));
         }
-        long due = firstNotDue(clusterTime);
+        // A window under a client's hold is not due, so that wait is no part of the one for an outage.
+        long due = Math.min(firstNotDue(clusterTime), control.holds().firstHeld());
         long elapsed = now - lastLookAt;
         if (!observe(control.plan())) {
             probe = NO_PROBE;
             return firstOpen;
         }
         heldMillis = due > firstOpen ? heldMillis + elapsed : 0;
-        long closable = heldMillis >= MAX_HOLD_MILLIS ? due : fairlyClosableBelow(control.plan(), clusterTime);
+        long closable =
+                heldMillis >= MAX_HOLD_MILLIS ? due : Math.min(due, fairlyClosableBelow(control.plan(), clusterTime));
         if (closable <= firstOpen) {
             probe = NO_PROBE;
         } else if (probe == NO_PROBE) {

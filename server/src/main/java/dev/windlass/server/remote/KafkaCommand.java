@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "kafka",
         description =
-                "Feed a cluster from a Kafka topic of JSON links, until stopped. On the manual clock it closes the windows too.",
+                "Feed a cluster from a Kafka topic of JSON links, until stopped. Windows wait for a lagging partition.",
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class KafkaCommand extends RemoteCommand {
@@ -55,7 +55,9 @@ public final class KafkaCommand extends RemoteCommand {
             description = "Properties for Kafka's clients, such as TLS and SASL.")
     private @Nullable Path config;
 
-    @Option(names = "--live", description = "Close windows as time passes, also when no links arrive.")
+    @Option(
+            names = "--live",
+            description = "On the manual clock, close windows as time passes, also when no links arrive.")
     private boolean live;
 
     @Option(
