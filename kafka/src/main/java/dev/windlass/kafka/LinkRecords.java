@@ -15,8 +15,9 @@ import tools.jackson.core.util.JsonRecyclerPools;
 /** Reads a record whose value is one link in JSON, as over HTTP. With no time, it has the record's timestamp. */
 final class LinkRecords {
     /** A thread reads a whole batch, and would contend with the others for a shared pool at every record. */
-    private static final JsonFactory JSON =
-            JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
 
     private LinkRecords() {}
 
