@@ -1,6 +1,7 @@
 package dev.windlass.api;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Dataflow {
     private final Map<String, String> parameters;
     private final Map<String, Declaration> declarations = new LinkedHashMap<>();
-    private final List<JobPlan.Stage> stages = new ArrayList<>();
+    private final List<Supplier<JobPlan.Stage>> stages = new ArrayList<>();
+    private final Map<String, Integer> timesDeclared = new HashMap<>();
     private final Set<String> askedFor = new TreeSet<>();
     private @Nullable Format<?> input;
 
@@ -60,7 +63,13 @@ public final class Dataflow {
             if (earlier != null && !earlier.equals(part)) {
                 throw new IllegalArgumentException("The job declares two things named '" + part.name() + "'");
             }
+            timesDeclared.merge(part.name(), 1, Integer::sum);
         }
+    }
+
+    /** Tells whether a part has been declared more than once so far, as it is when several operators use it. */
+    public boolean isShared(Declaration part) {
+        return timesDeclared.getOrDefault(part.name(), 0) > 1;
     }
 
     /**
@@ -86,7 +95,7 @@ public final class Dataflow {
         return new Stream<>(this, 0, format, UnaryOperator.identity());
     }
 
-    void addStage(int position, JobPlan.Stage stage) {
+    void addStage(int position, Supplier<JobPlan.Stage> stage) {
         if (position != stages.size()) {
             throw new IllegalStateException("A stream can feed only one operator: a job is a single chain");
         }
@@ -102,6 +111,6 @@ public final class Dataflow {
                 throw new IllegalArgumentException("The job has no parameter '" + name + "'. It has " + askedFor);
             }
         }
-        return new JobPlan(input, List.copyOf(stages), List.copyOf(declarations.values()));
+        return new JobPlan(input, stages.stream().map(Supplier::get).toList(), List.copyOf(declarations.values()));
     }
 }

@@ -11,7 +11,15 @@ import java.util.function.UnaryOperator;
  */
 public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> declarations) {
     /** One loop, and the maps and filters that lead up to it. */
-    public record Stage(UnaryOperator<Rows> transform, Loop.Factory loop, boolean incremental) {}
+    public record Stage(UnaryOperator<Rows> transform, Loop.Factory loop, boolean incremental, StateUse stateUse) {
+        public Stage(UnaryOperator<Rows> transform, Loop.Factory loop, boolean incremental) {
+            this(transform, loop, incremental, StateUse.THROUGHOUT);
+        }
+
+        public Stage withLoop(Loop.Factory other) {
+            return new Stage(transform, other, incremental, stateUse);
+        }
+    }
 
     public static JobPlan of(Job job, Map<String, String> parameters) {
         Dataflow flow = new Dataflow(parameters);
@@ -27,6 +35,11 @@ public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> dec
     /** Tells whether a window may be run in {@linkplain Stream.Windowed#iterateIncrementally several passes}. */
     public boolean isIncremental() {
         return stages.size() == 1 && stages.getFirst().incremental();
+    }
+
+    /** Tells whether a window's first loop may start before the previous window has finished. */
+    public boolean overlapsWindows() {
+        return stages.getFirst().stateUse() != StateUse.THROUGHOUT;
     }
 
     /** Returns the declarations of one kind, in the order in which the job made them. */

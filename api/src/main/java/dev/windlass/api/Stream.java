@@ -2,6 +2,7 @@ package dev.windlass.api;
 
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
@@ -70,12 +71,13 @@ public final class Stream<T> {
     public Stream<T> keyBy(ToLongFunction<? super T> key) {
         Channel channel = Channel.byAddress("keyBy-" + stage, format.width() + 1);
         flow.declare(channel);
-        return window().iterate(format, context -> new KeyByLoop<>(context, channel, format, key));
+        return window().usingState(StateUse.NEVER)
+                .iterate(format, context -> new KeyByLoop<>(context, channel, format, key));
     }
 
     /** Gathers the records of each window. Windows do not overlap, and their length is a setting of the cluster. */
     public Windowed window() {
-        return new Windowed();
+        return new Windowed(() -> StateUse.THROUGHOUT);
     }
 
     /** Writes each record's row into a table, at the owner of its key. Of several with one key, any may win. */
@@ -91,11 +93,25 @@ public final class Stream<T> {
 
     /** A stream whose records are handled a whole window at a time. */
     public final class Windowed {
-        private Windowed() {}
+        private final Supplier<StateUse> stateUse;
+
+        private Windowed(Supplier<StateUse> stateUse) {
+            this.stateUse = stateUse;
+        }
+
+        /** Says when the loop that follows needs carried state, so that windows can loop side by side until then. */
+        public Windowed usingState(StateUse use) {
+            return usingState(() -> use);
+        }
+
+        /** Like {@link #usingState(StateUse)}, for an operator that knows only once the whole job is defined. */
+        public Windowed usingState(Supplier<StateUse> use) {
+            return new Windowed(use);
+        }
 
         /** Runs a loop in each window, as the job's last operator. */
         public void iterate(Loop.Factory loop) {
-            flow.addStage(stage, new JobPlan.Stage(transform, loop, false));
+            flow.addStage(stage, () -> new JobPlan.Stage(transform, loop, false, stateUse.get()));
         }
 
         /**
@@ -105,7 +121,7 @@ public final class Stream<T> {
          * had. The last pass's totals are published. Readers still see the whole window or none of it.
          */
         public void iterateIncrementally(Loop.Factory loop) {
-            flow.addStage(stage, new JobPlan.Stage(transform, loop, true));
+            flow.addStage(stage, () -> new JobPlan.Stage(transform, loop, true, stateUse.get()));
         }
 
         /** Runs a loop in each window, and returns what it {@linkplain Finish#emit emits}. */

@@ -3,6 +3,7 @@ package dev.windlass.api.keyed;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Rows;
+import dev.windlass.api.StateUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -43,6 +44,13 @@ final class Blueprint<K, V> {
         this.inputChannel = Channel.byKey(name + ".input", input.width());
         this.grouping = grouping;
         this.stops = Aggregate.sum(name + ".stops");
+    }
+
+    StateUse stateUse() {
+        if (!states.stream().allMatch(state -> state.isInLoop.getAsBoolean())) {
+            return StateUse.THROUGHOUT;
+        }
+        return states.stream().anyMatch(state -> state.store != null) ? StateUse.AT_FINISH : StateUse.NEVER;
     }
 
     boolean endsAtFixpoint() {

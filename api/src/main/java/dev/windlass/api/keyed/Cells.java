@@ -66,40 +66,55 @@ final class Cells<S> {
         return VALUE + schema.width() + (schema.hasText() ? 1 : 0);
     }
 
-    /** Returns null for a slot that is negative or has no row. */
+    /** A slot may be negative, or have no row. */
+    boolean has(int slot) {
+        return slot >= 0 && slot < values.rows().size() && values.rows().get(slot, STAMP) == stamp;
+    }
+
     @Nullable
     S get(int slot) {
-        RowView rows = values.rows();
-        if (slot < 0 || slot >= rows.size() || rows.get(slot, STAMP) != stamp) {
+        if (!has(slot)) {
             return null;
         }
-        if (!schema.hasText()) {
-            return schema.read(rows, slot, VALUE);
-        }
-        scratch.truncate(0);
-        scratch.add();
-        for (int field = 0; field < schema.width(); field++) {
-            scratch.set(0, field, rows.get(slot, VALUE + field));
-        }
-        readText(slot, (int) rows.get(slot, VALUE + schema.width()));
-        return schema.read(scratch, 0);
+        return schema.hasText() ? schema.read(load(slot), 0) : schema.read(values.rows(), slot, VALUE);
     }
 
     void set(int slot, S value) {
         scratch.truncate(0);
         schema.write(value, scratch);
-        if (schema.hasText()) {
-            writeText(slot, scratch.bytesLength(0));
-        }
-        values.update(slot, STAMP, stamp);
-        for (int field = 0; field < schema.width(); field++) {
-            values.update(slot, VALUE + field, scratch.get(0, field));
-        }
+        store(slot, scratch);
+    }
+
+    void copy(int slot, Cells<S> source, int sourceSlot) {
+        store(slot, source.load(sourceSlot));
     }
 
     void clear(int slot) {
         if (slot >= 0 && slot < values.rows().size()) {
             values.update(slot, STAMP, 0);
+        }
+    }
+
+    /** Returns a value as the one row of its schema, until the next call. */
+    private Rows load(int slot) {
+        scratch.truncate(0);
+        scratch.add();
+        for (int field = 0; field < schema.width(); field++) {
+            scratch.set(0, field, values.rows().get(slot, VALUE + field));
+        }
+        if (schema.hasText()) {
+            readText(slot, (int) values.rows().get(slot, VALUE + schema.width()));
+        }
+        return scratch;
+    }
+
+    private void store(int slot, Rows value) {
+        if (schema.hasText()) {
+            writeText(slot, value.bytes(), value.bytesLength(0));
+        }
+        values.update(slot, STAMP, stamp);
+        for (int field = 0; field < schema.width(); field++) {
+            values.update(slot, VALUE + field, value.get(0, field));
         }
     }
 
@@ -114,12 +129,12 @@ final class Cells<S> {
         scratch.appendBytes(text.array(), text.arrayOffset(), length);
     }
 
-    private void writeText(int slot, int length) {
+    private void writeText(int slot, byte[] bytes, int length) {
         if (length > MAX_TEXT_BYTES) {
             throw new IllegalArgumentException("A value has " + length + " bytes of text, and the limit is 256 KiB");
         }
         values.update(slot, VALUE + schema.width(), length);
-        ByteBuffer text = wholeChunks(length).put(0, scratch.bytes(), 0, length);
+        ByteBuffer text = wholeChunks(length).put(0, bytes, 0, length);
         for (int number = 0; text.hasRemaining(); number++) {
             int chunk = chunks.slotOf().applyAsInt(Keys.address(slot, number));
             for (int field = 1; field < CHUNK_WIDTH; field++) {

@@ -174,7 +174,7 @@ final class KeyTurn<K, V> implements Key<K, V> {
         int number = state.numberIn(blueprint);
         Binding<S> binding = (Binding<S>) bindings[number];
         if (binding == null) {
-            binding = Binding.of(state, "state " + number, context, phase, members.keys);
+            binding = Binding.of(state, context, phase, members.keys);
             bindings[number] = binding;
         }
         return binding;

@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * {@link #emit} is called for every key that took part. Within a round, keys and messages come in any order. A window
  * starts from the stores that the previous one left, and one without input runs no loop.
  *
+ * <p><b>Windows side by side.</b> A loop that has no {@linkplain Store#carried carried} store, and shares no store with
+ * another loop, does not wait for the previous window. Windows are still published in order.
+ *
  * <p><b>Threads.</b> Functions are called from many threads at once, on many machines, but for one key at a time in each
- * partition. They must return without blocking.
+ * partition and window. They must return without blocking.
  *
  * <p><b>Retries.</b> After a failure, rounds or the whole window run again, and all that the lost run did to state,
  * messages and totals is undone. Nothing else is, so functions have no other effects.
@@ -55,7 +58,9 @@ public final class KeyedLoop<K, V> {
         this.flow = stream.flow();
         this.blueprint = blueprint;
         flow.declare(blueprint.inputChannel, blueprint.stops);
-        this.following = stream.window().iterate(blueprint.input.values(), context -> new Rounds<>(blueprint, context));
+        this.following = stream.window()
+                .usingState(blueprint::stateUse)
+                .iterate(blueprint.input.values(), context -> new Rounds<>(blueprint, context));
     }
 
     /**
@@ -95,13 +100,13 @@ public final class KeyedLoop<K, V> {
 
     /** Adds loop state: a value for each key that is absent at the entry, and is freed after the finish. */
     public <S> State<S> state(Class<S> type) {
-        return addState(new State<>(blueprint, Schema.of(type), null));
+        return addState(new State<>(blueprint, Schema.of(type), null, () -> true));
     }
 
     /** Gives each key its entry in a store. */
     public <S> State<S> state(Store<K, S> store) {
         store.declareIn(flow);
-        return addState(new State<>(blueprint, store.values(), store));
+        return addState(new State<>(blueprint, store.values(), store, () -> store.startsEmptyForItsOneUser(flow)));
     }
 
     /** Adds a total, given its value if no key contributes and an associative and commutative operator. */

@@ -77,9 +77,13 @@ final class Rounds<K, V> implements Loop {
     @Override
     public void finish(Finish finish) {
         BiConsumer<Key<K, V>, Rows> function = blueprint.finish;
-        if (function == null) {
-            return;
+        if (function != null) {
+            finishKeys(finish, function);
         }
+        blueprint.states.forEach(state -> Binding.writeBack(state, context, finish, members.keys));
+    }
+
+    private void finishKeys(Finish finish, BiConsumer<Key<K, V>, Rows> function) {
         long[] totals = progress.size() == 1
                 ? totalsOf(finish)
                 : IntStream.range(1, progress.size())

@@ -55,7 +55,8 @@ public final class Store<K, V> {
         return new Store<>(name, keyType, valueType, true);
     }
 
-    /** Describes a store in which each window starts with no values, so a window without input has none. */
+    /** Describes a store in which each window starts with no values, so a window without input has none. Unlike a
+     * carried one, it lets windows loop side by side. */
     public static <K, V> Store<K, V> perWindow(String name, Class<K> keyType, Class<V> valueType) {
         return new Store<>(name, keyType, valueType, false);
     }
@@ -107,6 +108,11 @@ public final class Store<K, V> {
 
     void declareIn(Dataflow flow) {
         flow.declare(table, chunks, lookup, scan);
+    }
+
+    /** If so, that loop needs nothing from the table, and can leave writing it to the finish. */
+    boolean startsEmptyForItsOneUser(Dataflow flow) {
+        return !isCarried && !flow.isShared(table);
     }
 
     long stampOf(long window) {

@@ -27,6 +27,9 @@ import java.util.TreeMap;
  * @param jar the absolute path of the jar that holds the class, or empty
  */
 public record JobSpec(String name, String jar, SortedMap<String, String> parameters) {
+    /** Counts the ways in which the API has laid out a loop's state. A loop that was saved in another starts again. */
+    private static final int LOOP_STATE_VERSION = 2;
+
     public static JobSpec of(ComponentsJob job) {
         return new JobSpec(job.jobName(), "", new TreeMap<>());
     }
@@ -100,6 +103,7 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
                 .hashStream()
                 .putByteArray(jar.isEmpty() ? new byte[0] : Files.readAllBytes(Path.of(jar)))
                 .putString(parameters.toString())
+                .putInt(LOOP_STATE_VERSION)
                 .getAsLong();
     }
 }

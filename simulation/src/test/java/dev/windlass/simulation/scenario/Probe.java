@@ -30,10 +30,7 @@ final class Probe {
     }
 
     private JobPlan.Stage probed(int index, JobPlan.Stage stage) {
-        return new JobPlan.Stage(
-                stage.transform(),
-                context -> probed(index, context, stage.loop().create(context)),
-                stage.incremental());
+        return stage.withLoop(context -> probed(index, context, stage.loop().create(context)));
     }
 
     private Loop probed(int stage, LoopContext context, Loop loop) {
