@@ -10,6 +10,7 @@ package dev.windlass.api;
  * A window without any input runs no loop.
  *
  * <p><b>Threads.</b> Calls on one instance never overlap, and each sees what the earlier ones did. They must not block.
+ * Instances for other partitions and windows run at the same time.
  *
  * <p><b>Retries.</b> After a failure the engine drops all of the window's changes and starts again with a new instance.
  * If it had saved the loop between two supersteps, the new instance gets the saved {@linkplain LoopContext loop state}
@@ -25,7 +26,7 @@ public interface Loop {
      */
     default void prepare(Rows batch) {}
 
-    /** Runs superstep 0, once the window has closed and the previous window has finished. */
+    /** Runs superstep 0, once the window has closed and, unless its {@link StateUse} allows more, the previous one has finished. */
     void entry(Superstep step);
 
     /** Runs one later superstep. */

@@ -17,6 +17,9 @@ final class Committer {
     /** Small windows share one round of syncing and one commit. A large one is not kept waiting for its successors. */
     private static final long BATCH_RECORDS = 100_000;
 
+    /** Windows that loop side by side also share their barriers, which cost more the more nodes there are. */
+    private static final long SIDE_BY_SIDE_RECORDS_PER_NODE = 100_000;
+
     private static final int BATCH_GROWTH = 4;
 
     private final Catalog catalog;
@@ -80,7 +83,7 @@ final class Committer {
         if (ready) {
             int limit = early.passes() > 0 ? 1 : Math.min(batchWindows, waiting.size());
             int count = 0;
-            for (long records = 0; count < limit && records < BATCH_RECORDS; count++) {
+            for (long records = 0; count < limit && records < batchRecords(reports.size()); count++) {
                 records += waiting.get(count).records();
             }
             start(
@@ -89,6 +92,10 @@ final class Committer {
                     false);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
+    }
+
+    private long batchRecords(int members) {
+        return catalog.job().overlapsWindows() ? SIDE_BY_SIDE_RECORDS_PER_NODE * members : BATCH_RECORDS;
     }
 
     /** Returns how many records the window after the published one has, or 0 if it is not open. */

@@ -10,6 +10,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.loop.CutPart;
+import dev.windlass.engine.loop.Lockstep;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.PartitionLoop;
 import dev.windlass.engine.loop.Tally;
@@ -120,27 +121,28 @@ public final class LocalRunner implements AutoCloseable {
 
     private WindowRun runLoop(long window, int pass, List<List<Rows>> inputs, Threads threads) {
         List<WindowLoop.Share> shares = newShares(window, pass, inputs);
-        WindowLoop loop = newLoop(window, shares, threads);
+        Lockstep loops = newLoop(window, shares, threads);
         long messages = 0;
-        while (!loop.ended()) {
+        while (!loops.oldest().ended()) {
             Mail mail = new Mail(BUFFER_BYTES, scratch);
-            Tally tally = loop.superstep(mail);
-            loop.advance(tally, mail);
-            messages += tally.messages();
-            if (options.restoreAtEverySuperstep() && pass == 0 && loop.canCut()) {
-                List<List<byte[]>> cut = save(loop, shares);
+            Tally tally = loops.superstep(mail);
+            loops.advance(tally, mail);
+            messages += tally.loops().getFirst().messages();
+            if (options.restoreAtEverySuperstep() && pass == 0 && loops.oldest().canCut()) {
+                List<List<byte[]>> cut = save(loops.oldest(), shares);
                 states.forEach(state -> state.rollBackTo(latestWindow));
                 shares = newShares(window, pass, inputs);
-                loop = newLoop(window, shares, threads);
-                restore(loop, shares, cut);
+                loops = newLoop(window, shares, threads);
+                restore(loops.oldest(), shares, cut);
             }
         }
-        List<PartitionLoop.Outcome> outcomes = loop.finish();
+        int supersteps = loops.oldest().position().barriers();
+        List<PartitionLoop.Outcome> outcomes = loops.finishOldest();
         totals.put(
                 window,
                 outcomes.stream().map(PartitionLoop.Outcome::totals).reduce(catalog.identities(), catalog::fold));
         long[] work = outcomes.stream().mapToLong(PartitionLoop.Outcome::work).toArray();
-        return new WindowRun(loop.position().barriers(), messages, work);
+        return new WindowRun(supersteps, messages, work);
     }
 
     private List<List<Rows>> deal(List<Rows> batches) {
@@ -162,9 +164,11 @@ public final class LocalRunner implements AutoCloseable {
                 .toList();
     }
 
-    private WindowLoop newLoop(long window, List<WindowLoop.Share> shares, Threads threads) {
+    private Lockstep newLoop(long window, List<WindowLoop.Share> shares, Threads threads) {
         var limits = new WindowLoop.Limits(states.size(), options.maxSupersteps(), BUFFER_BYTES);
-        return new WindowLoop(catalog, limits, threads, window, shares, new Mail(BUFFER_BYTES, scratch));
+        Lockstep loops = new Lockstep(threads, shares.size());
+        loops.add(new WindowLoop(catalog, limits, window, shares, new Mail(BUFFER_BYTES, scratch), 0));
+        return loops;
     }
 
     private static List<List<byte[]>> save(WindowLoop loop, List<WindowLoop.Share> shares) {

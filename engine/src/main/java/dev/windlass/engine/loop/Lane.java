@@ -6,7 +6,7 @@ import dev.windlass.api.Outbox;
 import dev.windlass.engine.platform.Network;
 import org.jspecify.annotations.Nullable;
 
-/** What one thread sends and contributes in one superstep, over all the partitions that it runs. */
+/** What one thread sends and contributes in one window's superstep, over all the partitions that it runs. */
 final class Lane {
     /** Large enough to make a parcel's overhead small, and small enough to be combined within the processor's cache. */
     private static final long PARCEL_BYTES = 32 << 10;
@@ -16,14 +16,14 @@ final class Lane {
 
     private final Catalog catalog;
     private final int partitions;
-    private final Mail mail;
+    private final Mailbox mail;
     private final long outboxBytes;
     private final @Nullable SortingOutbox[] outboxes;
     private final long[] aggregates;
     private final boolean lastAllowed;
     private boolean votedToContinue;
 
-    Lane(Catalog catalog, int partitions, Mail mail, long bufferBytes, boolean lastAllowed) {
+    Lane(Catalog catalog, int partitions, Mailbox mail, long bufferBytes, boolean lastAllowed) {
         this.lastAllowed = lastAllowed;
         this.catalog = catalog;
         this.partitions = partitions;
@@ -58,7 +58,7 @@ final class Lane {
     }
 
     /** Posts the messages that are still held, and sums up. */
-    Tally finish() {
+    LoopTally finish() {
         long messages = 0;
         for (int number = 0; number < outboxes.length; number++) {
             SortingOutbox outbox = outboxes[number];
@@ -66,6 +66,6 @@ final class Lane {
             messages += posted;
             votedToContinue |= posted > 0 && !catalog.channels().get(number).trailing();
         }
-        return new Tally(messages, votedToContinue, false, aggregates);
+        return new LoopTally(messages, votedToContinue, aggregates);
     }
 }

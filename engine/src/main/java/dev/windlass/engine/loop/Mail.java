@@ -4,7 +4,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.platform.Scratch;
 import dev.windlass.engine.state.Shelf;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  */
 public final class Mail implements AutoCloseable {
     private final Shelf shelf;
-    private final Map<Integer, List<Parcel>> parcelsByPartition = new HashMap<>();
+    private final Map<Address, List<Parcel>> parcels = new LinkedHashMap<>();
     private long freeBytes;
 
     public Mail(long memoryBytes, Scratch scratch) {
@@ -38,37 +38,37 @@ public final class Mail implements AutoCloseable {
             long ticket = shelf.put(messages);
             contents = () -> unshelve(ticket);
         }
-        parcelsByPartition
-                .computeIfAbsent(partition, _ -> new ArrayList<>())
+        parcels.computeIfAbsent(new Address(partition, Mailbox.boxOf(channel)), _ -> new ArrayList<>())
                 .add(new Parcel(partition, channel, contents));
     }
 
     /** Removes and returns the parcels for the partitions that pass a test. */
     public synchronized List<Parcel> takeAll(IntPredicate partitions) {
         List<Parcel> taken = new ArrayList<>();
-        parcelsByPartition
-                .entrySet()
-                .removeIf(entry -> partitions.test(entry.getKey()) && taken.addAll(entry.getValue()));
+        parcels.entrySet()
+                .removeIf(entry -> partitions.test(entry.getKey().partition()) && taken.addAll(entry.getValue()));
         return taken;
     }
 
-    synchronized List<Parcel> take(int partition) {
-        return Objects.requireNonNullElse(parcelsByPartition.remove(partition), List.of());
+    synchronized List<Parcel> take(int partition, int box) {
+        return Objects.requireNonNullElse(parcels.remove(new Address(partition, box)), List.of());
     }
 
-    synchronized List<Parcel> peek(int partition) {
-        return List.copyOf(parcelsByPartition.getOrDefault(partition, List.of()));
+    synchronized List<Parcel> peek(int partition, int box) {
+        return List.copyOf(parcels.getOrDefault(new Address(partition, box), List.of()));
     }
 
     @Override
     public synchronized void close() {
-        parcelsByPartition.clear();
+        parcels.clear();
         shelf.close();
     }
 
     private synchronized Rows unshelve(long ticket) {
         return shelf.get(ticket);
     }
+
+    private record Address(int partition, int box) {}
 
     /** A batch of messages for one partition on one channel, which can be opened until the mail is closed. */
     public record Parcel(int partition, int channel, Supplier<Rows> contents) {}

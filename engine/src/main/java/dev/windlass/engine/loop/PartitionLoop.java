@@ -2,6 +2,7 @@ package dev.windlass.engine.loop;
 
 import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
+import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
@@ -26,6 +27,7 @@ public final class PartitionLoop {
     private int preparedBatches;
     private long[] totals;
     private long work;
+    private boolean hasBegunPass;
     private @Nullable EngineException failure;
 
     public PartitionLoop(Catalog catalog, long window, int pass, int partition, int partitions) {
@@ -49,9 +51,6 @@ public final class PartitionLoop {
     }
 
     synchronized void superstep(CarriedState state, Position position, List<Mail.Parcel> inbox, Lane lane) {
-        if (position.barriers() == 0) {
-            state.beginPass(window);
-        }
         List<Mail.Parcel> unread = inbox;
         if (position.stage() > stage) {
             List<Rows> emitted = finishStage(state, position, inbox);
@@ -59,8 +58,9 @@ public final class PartitionLoop {
             run = newRun(++stage);
             runJob("while preparing the input of loop " + stage, () -> emitted.forEach(run::prepare));
         }
-        Turn.Stepping turn = new Turn.Stepping(catalog, state, run.input(), position, unread, lane);
-        runJob("in superstep " + position.barriers(), state, loop -> {
+        CarriedState usable = run.stateUse() == StateUse.THROUGHOUT ? state : null;
+        Turn.Stepping turn = new Turn.Stepping(catalog, usable, run.input(), position, unread, lane);
+        runJob("in superstep " + position.barriers(), usable, loop -> {
             if (position.superstep() == 0) {
                 loop.entry(turn);
             } else {
@@ -72,14 +72,14 @@ public final class PartitionLoop {
 
     synchronized Outcome finish(CarriedState state, Position position, List<Mail.Parcel> inbox) {
         finishStage(state, position, inbox);
-        return new Outcome(state.changes(), totals, work);
+        return new Outcome(changes(state), totals, work);
     }
 
     /** Returns the parts of a cut. They share memory with the loop, which must wait until they are written. */
     synchronized List<CutPart> save(CarriedState state, Position position) {
         List<CutPart> parts = new ArrayList<>();
         parts.add(new CutPart.Header(position, totals));
-        parts.add(new CutPart.Carried(state.changes()));
+        parts.add(new CutPart.Carried(changes(state)));
         if (stage > 0) {
             run.input().forEach(batch -> parts.add(new CutPart.Input(batch)));
         }
@@ -91,6 +91,8 @@ public final class PartitionLoop {
     synchronized void restoreHeader(CutPart.Header header, List<Rows> input) {
         stage = header.position().stage();
         totals = header.totals();
+        // Applying the saved changes begins the pass.
+        hasBegunPass = true;
         // The job may have been replaced by one with fewer loops. That must fail the attempt, and not the node.
         runJob("while restoring loop " + stage, () -> run = newRun(stage));
         preparedBatches = input.size();
@@ -108,8 +110,9 @@ public final class PartitionLoop {
     }
 
     private List<Rows> finishStage(CarriedState state, Position position, List<Mail.Parcel> inbox) {
-        Turn.Finishing turn = new Turn.Finishing(catalog, state, run.input(), position.aggregated(), inbox, totals);
-        runJob("at the finish, after " + position.barriers() + " supersteps", state, loop -> loop.finish(turn));
+        CarriedState usable = run.stateUse() == StateUse.NEVER ? null : state;
+        Turn.Finishing turn = new Turn.Finishing(catalog, usable, run.input(), position.aggregated(), inbox, totals);
+        runJob("at the finish, after " + position.barriers() + " supersteps", usable, loop -> loop.finish(turn));
         work += turn.received();
         return turn.emitted();
     }
@@ -119,9 +122,28 @@ public final class PartitionLoop {
                 catalog.job().stages().get(stageNumber), new LoopState(window, pass, partition, partitions));
     }
 
-    private void runJob(String when, CarriedState state, Consumer<Loop> call) {
-        synchronized (state) {
+    private WindowChanges changes(CarriedState state) {
+        enter(state);
+        return state.changes();
+    }
+
+    /** The pass begins at the first use of the state, since earlier windows may have had it until then. */
+    private void enter(CarriedState state) {
+        if (hasBegunPass) {
             state.enter(window);
+        } else {
+            state.beginPass(window);
+            hasBegunPass = true;
+        }
+    }
+
+    private void runJob(String when, @Nullable CarriedState state, Consumer<Loop> call) {
+        if (state == null) {
+            runJob(when, () -> call.accept(run.loop()));
+            return;
+        }
+        synchronized (state) {
+            enter(state);
             runJob(when, () -> call.accept(run.loop()));
         }
     }

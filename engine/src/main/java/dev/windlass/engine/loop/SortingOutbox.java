@@ -14,7 +14,7 @@ final class SortingOutbox implements Outbox {
 
     private final Channel channel;
     private final int channelNumber;
-    private final Mail mail;
+    private final Mailbox mail;
     private final long limitBytes;
     private final @Nullable Rows[] batches;
     private final int rowBytes;
@@ -25,7 +25,7 @@ final class SortingOutbox implements Outbox {
     /** A first guess at each batch's size, from the previous round of posting. */
     private int expectedRows;
 
-    SortingOutbox(Channel channel, int channelNumber, int partitions, Mail mail, long limitBytes) {
+    SortingOutbox(Channel channel, int channelNumber, int partitions, Mailbox mail, long limitBytes) {
         this.channel = channel;
         this.channelNumber = channelNumber;
         this.mail = mail;

@@ -3,6 +3,7 @@ package dev.windlass.engine.loop;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
+import dev.windlass.api.StateUse;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ final class StageRun {
 
     List<Rows> input() {
         return input;
+    }
+
+    StateUse stateUse() {
+        return stage.stateUse();
     }
 
     LoopState state() {

@@ -1,30 +1,30 @@
 package dev.windlass.engine.loop;
 
-/**
- * What rides on a superstep's barrier. Summed over all nodes, it tells each of them what to do next.
- *
- * @param messages how many were sent, after combining
- * @param votedToContinue by a call, or by sending a message that is not trailing
- * @param cutWanted whether some node asks for the loop to be saved before the next superstep
- */
-public record Tally(long messages, boolean votedToContinue, boolean cutWanted, long[] aggregates) {
-    public static Tally empty(Catalog catalog) {
-        return new Tally(0, false, false, catalog.identities());
-    }
+import dev.windlass.engine.EngineException;
+import java.util.ArrayList;
+import java.util.List;
 
+/**
+ * What rides on a barrier.
+ *
+ * @param loops one for each window that ran the superstep, oldest first
+ * @param cutWanted whether some node asks for the oldest loop to be saved before the next superstep
+ */
+public record Tally(List<LoopTally> loops, boolean cutWanted) {
     public Tally plus(Tally other, Catalog catalog) {
-        return new Tally(
-                messages + other.messages,
-                votedToContinue || other.votedToContinue,
-                cutWanted || other.cutWanted,
-                catalog.fold(aggregates, other.aggregates));
+        if (loops.size() != other.loops.size()) {
+            throw new EngineException(
+                    EngineException.Reason.JOB_FAILED,
+                    "The nodes run different loops. All must have the same jar and parameters");
+        }
+        List<LoopTally> sums = new ArrayList<>(loops.size());
+        for (int index = 0; index < loops.size(); index++) {
+            sums.add(loops.get(index).plus(other.loops.get(index), catalog));
+        }
+        return new Tally(sums, cutWanted || other.cutWanted);
     }
 
     public Tally withCutWanted(boolean wanted) {
-        return new Tally(messages, votedToContinue, wanted, aggregates);
-    }
-
-    public boolean endsLoop() {
-        return !votedToContinue;
+        return new Tally(loops, wanted);
     }
 }

@@ -18,17 +18,23 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a loop is handed for one call. */
 abstract sealed class Turn implements LoopPhase {
     final Catalog catalog;
-    private final CarriedState state;
+    private final @Nullable CarriedState state;
     private final List<Rows> input;
     private final long[] aggregated;
     private final List<Mail.Parcel> parcels;
     private long received;
 
-    private Turn(Catalog catalog, CarriedState state, List<Rows> input, long[] aggregated, List<Mail.Parcel> parcels) {
+    private Turn(
+            Catalog catalog,
+            @Nullable CarriedState state,
+            List<Rows> input,
+            long[] aggregated,
+            List<Mail.Parcel> parcels) {
         this.parcels = parcels;
         this.catalog = catalog;
         this.state = state;
@@ -43,17 +49,17 @@ abstract sealed class Turn implements LoopPhase {
 
     @Override
     public final Table table(TableSpec spec) {
-        return state.table(spec);
+        return state().table(spec);
     }
 
     @Override
     public final Archive archive(ArchiveSpec spec) {
-        return state.archive(spec);
+        return state().archive(spec);
     }
 
     @Override
     public final <T> T cache(Class<T> type, Supplier<T> create) {
-        return state.cache(type, create);
+        return state().cache(type, create);
     }
 
     @Override
@@ -82,6 +88,14 @@ abstract sealed class Turn implements LoopPhase {
         return received;
     }
 
+    private CarriedState state() {
+        if (state == null) {
+            throw new IllegalStateException(
+                    "The loop uses a table, an archive or the cache in a call that its usingState leaves out");
+        }
+        return state;
+    }
+
     /** Opens parcels one by one, so that those in scratch space are never all in memory. */
     private Iterator<Rows> opening(Iterator<Mail.Parcel> unopened) {
         return new Iterator<>() {
@@ -106,7 +120,7 @@ abstract sealed class Turn implements LoopPhase {
 
         Stepping(
                 Catalog catalog,
-                CarriedState state,
+                @Nullable CarriedState state,
                 List<Rows> input,
                 Position position,
                 List<Mail.Parcel> parcels,
@@ -149,7 +163,7 @@ abstract sealed class Turn implements LoopPhase {
 
         Finishing(
                 Catalog catalog,
-                CarriedState state,
+                @Nullable CarriedState state,
                 List<Rows> input,
                 long[] aggregated,
                 List<Mail.Parcel> parcels,

@@ -1,6 +1,7 @@
 package dev.windlass.engine.loop;
 
 import dev.windlass.api.Rows;
+import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
@@ -10,33 +11,27 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
-/**
- * One attempt at one window, over the partitions of one node.
- *
- * <p>Until it has {@link #ended}, its driver repeats three things: {@link #superstep}, an exchange that delivers the
- * mail and sums the tallies of all nodes, and {@link #advance}. Then it calls {@link #finish}.
- */
+/** One attempt at one window, over the partitions of one node. A {@link Lockstep} takes it through its supersteps. */
 public final class WindowLoop {
     private final Catalog catalog;
     private final Limits limits;
-    private final Threads threads;
     private final long window;
     private final List<Share> shares;
     private Position position;
-    private Mail inbox;
+    private Mailbox inbox;
 
     /**
      * Creates a loop that is about to run its entry.
      *
      * @param inbox empty mail, into which a restored loop's feedback is posted
+     * @param box tells this window's messages from those of the others that run beside it
      */
-    public WindowLoop(Catalog catalog, Limits limits, Threads threads, long window, List<Share> shares, Mail inbox) {
+    public WindowLoop(Catalog catalog, Limits limits, long window, List<Share> shares, Mail inbox, int box) {
         this.catalog = catalog;
         this.limits = limits;
-        this.threads = threads;
         this.window = window;
         this.shares = shares;
-        this.inbox = inbox;
+        this.inbox = new Mailbox(inbox, box);
         this.position = new Position(0, 0, 0, catalog.identities());
     }
 
@@ -48,34 +43,40 @@ public final class WindowLoop {
         return position.stage() == catalog.job().stages().size();
     }
 
-    /** Gives every partition its turn, posts what they send, and returns this node's tally. */
-    public Tally superstep(Mail outgoing) {
-        List<Tally> tallies = Collections.synchronizedList(new ArrayList<>());
-        AtomicInteger next = new AtomicInteger();
-        threads.run(lanes(), () -> {
-            Lane lane = new Lane(catalog, limits.partitions(), outgoing, limits.bufferBytes(), isLastAllowed());
-            for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
-                Share share = shares.get(index);
-                if (position.barriers() == 0) {
-                    share.loop().prepare(share.input());
-                }
-                share.loop()
-                        .superstep(
-                                share.state(),
-                                position,
-                                inbox.take(share.state().partition()),
-                                lane);
-            }
-            tallies.add(finishLane(lane));
-        });
-        return tallies.stream().reduce(Tally.empty(catalog), (left, right) -> left.plus(right, catalog));
+    /** Tells whether the next superstep can do without carried state. An entry first finishes the loop before it. */
+    boolean canRunAhead() {
+        int stage = position.stage();
+        boolean finishesLoop = position.superstep() == 0 && stage > 0;
+        return !ended()
+                && stateUse(stage) != StateUse.THROUGHOUT
+                && (!finishesLoop || stateUse(stage - 1) == StateUse.NEVER);
     }
 
-    /** Moves past the barrier, given the tally of all nodes and the mail that now holds this node's messages. */
-    public void advance(Tally total, Mail delivered) {
-        inbox = delivered;
+    Step beginStep(Mail outgoing) {
+        return new Step(inbox.in(outgoing));
+    }
+
+    /** Keeps the trailing messages of a loop that sits out a superstep, since their mail is about to be closed. */
+    void forwardInbox(Mail outgoing) {
+        for (Share share : shares) {
+            for (Mail.Parcel parcel : inbox.take(share.state().partition())) {
+                inbox.in(outgoing)
+                        .post(
+                                parcel.partition(),
+                                parcel.channel(),
+                                parcel.contents().get());
+            }
+        }
+    }
+
+    void receive(Mail delivered) {
+        inbox = inbox.in(delivered);
+    }
+
+    /** Moves past the barrier, given the tally of all nodes. */
+    void advance(LoopTally total) {
         int barriers = position.barriers() + 1;
-        if (total.endsLoop()) {
+        if (!total.votedToContinue()) {
             position = new Position(position.stage() + 1, 0, barriers, total.aggregates());
         } else if (!isLastAllowed()) {
             position = new Position(position.stage(), position.superstep() + 1, barriers, total.aggregates());
@@ -88,10 +89,10 @@ public final class WindowLoop {
     }
 
     /** Finishes the last loop, and returns each share's outcome in order. */
-    public List<PartitionLoop.Outcome> finish() {
+    List<PartitionLoop.Outcome> finish(Threads threads) {
         PartitionLoop.Outcome[] outcomes = new PartitionLoop.Outcome[shares.size()];
         AtomicInteger next = new AtomicInteger();
-        threads.run(lanes(), () -> {
+        threads.run(Math.min(threads.count(), shares.size()), () -> {
             for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
                 Share share = shares.get(index);
                 outcomes[index] = share.loop()
@@ -139,17 +140,51 @@ public final class WindowLoop {
         return position.superstep() + 1 >= limits.maxSupersteps();
     }
 
-    private int lanes() {
-        return Math.min(threads.count(), shares.size());
+    private StateUse stateUse(int stage) {
+        return catalog.job().stages().get(stage).stateUse();
     }
 
     /** The last flush runs the job's combiners outside any partition's turn. */
-    private Tally finishLane(Lane lane) {
+    private LoopTally finishLane(Lane lane) {
         try {
             return lane.finish();
         } catch (RuntimeException e) {
             throw EngineException.jobFailed(
                     "Window " + window + " failed to send in superstep " + position.barriers(), e);
+        }
+    }
+
+    /** One superstep of this window, whose partitions go to whichever thread is free. */
+    final class Step {
+        private final Mailbox outgoing;
+        private final AtomicInteger next = new AtomicInteger();
+        private final List<LoopTally> tallies = Collections.synchronizedList(new ArrayList<>());
+
+        private Step(Mailbox outgoing) {
+            this.outgoing = outgoing;
+        }
+
+        /** Gives partitions their turns on the calling thread, until none is left. */
+        void help() {
+            Lane lane = new Lane(catalog, limits.partitions(), outgoing, limits.bufferBytes(), isLastAllowed());
+            for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
+                Share share = shares.get(index);
+                if (position.barriers() == 0) {
+                    share.loop().prepare(share.input());
+                }
+                share.loop()
+                        .superstep(
+                                share.state(),
+                                position,
+                                inbox.take(share.state().partition()),
+                                lane);
+            }
+            tallies.add(finishLane(lane));
+        }
+
+        /** Returns this node's tally, once all helpers have returned. */
+        LoopTally tally() {
+            return tallies.stream().reduce(LoopTally.empty(catalog), (left, right) -> left.plus(right, catalog));
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.windlass.engine.protocol;
 
 /**
- * Windows that have input, to be run in order and synced together.
+ * Windows that have input, to be finished in order and synced together.
  *
  * @param number counts the batches of an epoch, from 1
  * @param after the last window published before them
@@ -16,8 +16,8 @@ public record Batch(long number, long after, long[] windows, int pass, boolean e
         return pass == 0 ? after : windows[0];
     }
 
-    /** A cut builds on published state and on all of a window's input, as only a batch's first window can. */
-    public boolean mayCut(long window) {
-        return window == windows[0] && pass == 0 && !early;
+    /** Tells whether the first window may be cut. A cut builds on published state and on all of a window's input. */
+    public boolean mayCut() {
+        return pass == 0 && !early;
     }
 }

@@ -1,31 +1,20 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
 import dev.windlass.engine.exchange.Frame;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
-import dev.windlass.engine.loop.Mail;
-import dev.windlass.engine.loop.PartitionLoop;
-import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.Threads;
-import dev.windlass.engine.loop.WindowLoop;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import dev.windlass.engine.state.WindowChanges;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,7 +109,7 @@ final class Attempt {
                 changed.await(() -> directed != null && directed.number() > lastBatch);
                 Batch batch = Objects.requireNonNull(directed);
                 lastBatch = batch.number();
-                finished = runBatch(batch, logs);
+                finished = runBatch(batch);
             }
         } catch (EngineException | UncheckedIOException e) {
             fail(e);
@@ -131,58 +120,10 @@ final class Attempt {
         }
     }
 
-    private Report.Finished runBatch(Batch batch, List<StateLog> logs) {
-        List<Report.Result> results = new ArrayList<>();
-        List<List<WindowChanges>> changes =
-                logs.stream().<List<WindowChanges>>map(_ -> new ArrayList<>()).toList();
-        for (long window : batch.windows()) {
-            Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
-            for (int index = 0; index < logs.size(); index++) {
-                shares.put(partitions.get(index).share(window), logs.get(index));
-            }
-            long records = shares.keySet().stream()
-                    .flatMap(share -> share.input().stream())
-                    .mapToLong(Rows::size)
-                    .sum();
-            WindowLoop loop = runLoop(batch, window, shares);
-            List<PartitionLoop.Outcome> outcomes = loop.finish();
-            long[] totals = node.catalog().identities();
-            for (int index = 0; index < outcomes.size(); index++) {
-                changes.get(index).add(outcomes.get(index).changes());
-                totals = node.catalog().fold(totals, outcomes.get(index).totals());
-            }
-            results.add(new Report.Result(loop.position().barriers(), records, totals));
-        }
-        activity = () -> "syncing the changes of window " + batch.windows()[0];
-        node.fibers().forEach(IntStream.range(0, logs.size()).boxed().toList(), index -> {
-            StateLog log = logs.get(index);
-            node.fibers()
-                    .compute(() -> log.encode(batch, changes.get(index)))
-                    .ifPresent(record -> node.fibers().await(log.append(batch, record)));
-        });
-        return new Report.Finished(batch.number(), results);
-    }
-
-    private WindowLoop runLoop(Batch batch, long window, Map<WindowLoop.Share, StateLog> shares) {
-        var limits = new WindowLoop.Limits(
-                node.settings().partitions(), node.settings().maxSupersteps(), exchange.bufferBytes());
-        Mail feedback = exchange.mail(new Barrier(window, batch.pass(), -1));
-        WindowLoop loop =
-                new WindowLoop(node.catalog(), limits, threads, window, List.copyOf(shares.keySet()), feedback);
-        activity = () -> ("in superstep " + loop.position().barriers() + " of window " + window + " "
-                        + exchange.waitingFor())
-                .strip();
-        Cutter cutter = new Cutter(node, plan, window, loop, shares);
-        cutter.resume();
-        while (!loop.ended()) {
-            Barrier barrier = new Barrier(window, batch.pass(), loop.position().barriers());
-            Mail mail = exchange.mail(barrier);
-            Tally own = loop.superstep(mail).withCutWanted(batch.mayCut(window) && cutter.isDue());
-            Tally total = exchange.pass(barrier, own);
-            loop.advance(total, mail);
-            cutter.afterBarrier(total);
-        }
-        return loop;
+    private Report.Finished runBatch(Batch batch) {
+        BatchRun run = new BatchRun(node, plan, exchange, threads, partitions, batch);
+        activity = run::activity;
+        return run.run();
     }
 
     private void fail(RuntimeException cause) {

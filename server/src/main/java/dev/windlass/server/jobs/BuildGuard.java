@@ -23,7 +23,8 @@ record BuildGuard(Loop loop, long build) implements Loop {
         List<Declaration> declarations = new ArrayList<>(List.of(LOWEST, HIGHEST));
         declarations.addAll(plan.declarations());
         List<JobPlan.Stage> stages = plan.stages().stream()
-                .map(stage -> stage.withLoop(context -> new BuildGuard(stage.loop().create(context), build)))
+                .map(stage ->
+                        stage.withLoop(context -> new BuildGuard(stage.loop().create(context), build)))
                 .toList();
         return new JobPlan(plan.input(), stages, List.copyOf(declarations));
     }

@@ -119,6 +119,7 @@ final class Audit {
             Map<Long, Rows> due = unapplied.headMap(reading.window, true);
             due.forEach(model::apply);
             due.clear();
+            model.reach(reading.window);
             compare(reading, reading.expected.apply(input, model));
         }
     }

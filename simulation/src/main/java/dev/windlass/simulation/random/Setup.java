@@ -7,6 +7,7 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Relay;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.workload.Walks;
 import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.World;
 import java.time.Duration;
@@ -53,6 +54,10 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
         RandomGenerator random = world.random();
         if (world.chance(0.3)) {
             return new Components(world.pick(List.of(ComponentsJob.values())), world.pick(List.of(30, 300)));
+        }
+        if (world.chance(0.25)) {
+            boolean storesMarks = world.chance(0.6);
+            return new Walks(random.nextInt(2, 40), random.nextInt(8), storesMarks, !storesMarks || world.chance(0.5));
         }
         if (world.chance(0.4)) {
             return new Relay(random.nextInt(2, 40), random.nextInt(0, 4));

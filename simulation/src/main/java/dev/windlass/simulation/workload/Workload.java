@@ -23,6 +23,9 @@ public interface Workload {
         /** Takes the input of the next window that has any. */
         void apply(long window, Rows records);
 
+        /** Moves on to a window, which may have had no input, once all input up to it has been applied. */
+        default void reach(long window) {}
+
         List<String> facts();
     }
 }

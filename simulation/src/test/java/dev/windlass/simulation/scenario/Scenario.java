@@ -31,6 +31,7 @@ final class Scenario {
     Duration grace = Duration.ofSeconds(1);
     long memoryBytes = 1 << 30;
     ClockMode clock = ClockMode.MANUAL;
+    int futureWindows = EngineSettings.DEFAULT_FUTURE_WINDOWS;
     long keptWindows = 1_440;
     Duration keyRetention = EngineSettings.DEFAULT_KEY_RETENTION;
     int maxSupersteps = EngineSettings.DEFAULT_MAX_SUPERSTEPS;
@@ -52,7 +53,7 @@ final class Scenario {
                 Duration.ofMillis(windowMillis),
                 grace,
                 clock,
-                EngineSettings.DEFAULT_FUTURE_WINDOWS,
+                futureWindows,
                 keptWindows,
                 keptWindows,
                 keyRetention,

@@ -1,0 +1,75 @@
+package dev.windlass.engine.loop;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The loops of consecutive windows, which share each superstep's threads, mail and barrier.
+ *
+ * <p>Only the oldest window has the carried state. A later one takes part for as long as it needs none, and then sits out
+ * until it is the oldest. That follows from the loops' positions alone, so all nodes agree on it.
+ *
+ * <p>The driver repeats three things: {@link #superstep}, an exchange that delivers the mail and sums the tallies of all
+ * nodes, and {@link #advance}. In between it adds windows, and takes out the oldest when that has ended.
+ */
+public final class Lockstep {
+    private final Threads threads;
+    private final int partitions;
+    private final List<WindowLoop> oldestFirst = new ArrayList<>();
+
+    /** {@code partitions} counts those of this node. */
+    public Lockstep(Threads threads, int partitions) {
+        this.threads = threads;
+        this.partitions = partitions;
+    }
+
+    public void add(WindowLoop loop) {
+        oldestFirst.add(loop);
+    }
+
+    public int size() {
+        return oldestFirst.size();
+    }
+
+    public WindowLoop oldest() {
+        return oldestFirst.getFirst();
+    }
+
+    /** Takes out the oldest window, which has ended, finishes its last loop, and returns each share's outcome in order. */
+    public List<PartitionLoop.Outcome> finishOldest() {
+        return oldestFirst.removeFirst().finish(threads);
+    }
+
+    /** Gives every partition its turn in each loop that can go on, posts what they send, and returns this node's tally. */
+    public Tally superstep(Mail outgoing) {
+        List<WindowLoop.Step> steps = new ArrayList<>();
+        List<WindowLoop> waiting = new ArrayList<>();
+        for (WindowLoop loop : oldestFirst) {
+            if (takesPart(loop)) {
+                steps.add(loop.beginStep(outgoing));
+            } else {
+                waiting.add(loop);
+            }
+        }
+        threads.run(Math.min(threads.count(), partitions * steps.size()), () -> {
+            steps.forEach(WindowLoop.Step::help);
+            waiting.forEach(loop -> loop.forwardInbox(outgoing));
+        });
+        return new Tally(steps.stream().map(WindowLoop.Step::tally).toList(), false);
+    }
+
+    /** Moves past the barrier, given the tally of all nodes and the mail that now holds this node's messages. */
+    public void advance(Tally total, Mail delivered) {
+        int next = 0;
+        for (WindowLoop loop : oldestFirst) {
+            loop.receive(delivered);
+            if (takesPart(loop)) {
+                loop.advance(total.loops().get(next++));
+            }
+        }
+    }
+
+    private boolean takesPart(WindowLoop loop) {
+        return loop == oldest() || loop.canRunAhead();
+    }
+}

@@ -1,0 +1,20 @@
+package dev.windlass.engine.loop;
+
+/**
+ * What one window's loop did in a superstep. Summed over all nodes, it tells each of them what the loop does next.
+ *
+ * @param messages how many were sent, after combining
+ * @param votedToContinue by a call, or by sending a message that is not trailing
+ */
+public record LoopTally(long messages, boolean votedToContinue, long[] aggregates) {
+    static LoopTally empty(Catalog catalog) {
+        return new LoopTally(0, false, catalog.identities());
+    }
+
+    LoopTally plus(LoopTally other, Catalog catalog) {
+        return new LoopTally(
+                messages + other.messages,
+                votedToContinue || other.votedToContinue,
+                catalog.fold(aggregates, other.aggregates));
+    }
+}
