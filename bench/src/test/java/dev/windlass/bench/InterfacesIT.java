@@ -28,7 +28,7 @@ class InterfacesIT {
                 Bench.run(scratch, "reads --nodes 1 --preload 5000 --windows 500 --window 1s --links 512 --samples 20");
 
         assertThat(report)
-                .contains("exact (HTTP): 132 pages", "exact (Java client): 132 pages", "exact (command line): 5 pages");
+                .contains("exact (HTTP): 132 pages", "exact (Java client): 132 pages", "exact (command line): 6 pages");
     }
 
     @Test

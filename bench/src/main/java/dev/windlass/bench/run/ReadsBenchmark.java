@@ -62,6 +62,9 @@ public final class ReadsBenchmark {
                 timeInOpenLoop(desk.name(), desk, samples, interval);
                 timeExport(desk);
             }
+            Latencies first = new Latencies();
+            time(Read.TOP_BY_SIZE, commandLine, System.nanoTime(), first);
+            note(commandLine.name() + ", first of all, which may make the launcher's cache", Read.TOP_BY_SIZE, first);
             timeOneByOne(commandLine, Math.ceilDiv(samples, 20));
             timeExport(commandLine);
             ingest.throwAnyFailure();
