@@ -76,8 +76,9 @@ public final class KeyedRows implements RowView {
     }
 
     /**
-     * Loads the buckets and rows that some keys will probably need. No load waits for another or decides a branch, so
-     * their cache misses overlap. The results go to {@code scratch} only so that the loads are not optimised away.
+     * Loads the buckets and rows that some keys will probably need. The buckets are one loop and the rows another, in
+     * which no load decides a branch, so their cache misses overlap.
+     * The results go to {@code scratch} only so that the loads are not optimised away.
      */
     private void prefetch(Rows source, int from, int to, int[] scratch) {
         if (rows.isEmpty()) {
@@ -88,15 +89,25 @@ public final class KeyedRows implements RowView {
             scratch[row] = buckets[hash(source.get(row, 0)) & mask];
         }
         for (int row = from; row < to; row++) {
-            int slot = Math.max(0, slotIn(scratch[row]));
-            scratch[row] = (int) (rows.get(slot, 0) + rows.get(slot, rows.width() - 1));
+            scratch[row] = likelySlot(hash(source.get(row, 0)), scratch[row]);
         }
-        if (rows.hasBytes()) {
-            for (int row = from; row < to; row++) {
-                int slot = Math.max(0, slotIn(buckets[hash(source.get(row, 0)) & mask]));
-                scratch[row] = rows.bytes()[Math.min(rows.bytesOffset(slot), rows.bytes().length - 1)];
+        for (int row = from; row < to; row++) {
+            int slot = scratch[row];
+            scratch[row] = (int) (rows.get(slot, 0) + rows.get(slot, rows.width() - 1));
+            if (rows.hasBytes()) {
+                scratch[row] += rows.bytes()[Math.min(rows.bytesOffset(slot), rows.bytes().length - 1)];
             }
         }
+    }
+
+    /** Returns the first slot whose hash matches, or else 0, given the entry in the hash's own bucket. Reads no row. */
+    private int likelySlot(int hash, int firstEntry) {
+        int mask = buckets.length - 1;
+        int entry = firstEntry;
+        for (int bucket = hash; entry != 0 && ((entry ^ hash) & ~mask) != 0; ) {
+            entry = buckets[++bucket & mask];
+        }
+        return Math.max(0, slotIn(entry));
     }
 
     /** Sets any field but field 0, which is the key. */

@@ -15,6 +15,9 @@ public final class Rows implements RowView {
     /** Larger arrays grow by a quarter instead of doubling, because they are what fills a node's memory. */
     private static final int DOUBLING_LIMIT = 1 << 17;
 
+    /** Packing fewer rows saves too little to pay for its headers and its time. */
+    private static final int MIN_PACKED_ROWS = 128;
+
     private static final long[] NO_FIELDS = {};
     private static final int[] NO_ENDS = {};
     private static final byte[] NO_BYTES = {};
@@ -106,6 +109,10 @@ public final class Rows implements RowView {
     /** Adds a copy of a row that is no wider than these, with its bytes, and returns its number. */
     public int addCopy(RowView source, int sourceRow) {
         int row = add();
+        if (source instanceof Rows other && !other.hasBytes()) {
+            System.arraycopy(other.fields, sourceRow * other.width, fields, row * width, other.width);
+            return row;
+        }
         for (int field = 0; field < source.width(); field++) {
             set(row, field, source.get(sourceRow, field));
         }
@@ -204,21 +211,41 @@ public final class Rows implements RowView {
         out.putInt(width).putInt(size).putInt(endCount).putInt(byteCount);
         out.asLongBuffer().put(fields, 0, size * width);
         out.position(out.position() + size * width * Long.BYTES);
-        if (endCount > 0) {
-            out.asIntBuffer().put(ends, 0, endCount);
-            out.position(out.position() + endCount * Integer.BYTES).put(bytes, 0, byteCount);
-        }
+        writeBytesTo(out);
     }
 
-    /** Reads what {@link #writeTo} wrote. */
+    /** Returns how many bytes {@link #writePackedTo} writes. It reads every field. */
+    public long packedBytes() {
+        return size < MIN_PACKED_ROWS
+                ? encodedBytes()
+                : encodedBytes() - (long) size * width * Long.BYTES + PackedFields.bytes(fields, width, size);
+    }
+
+    /** Like {@link #writeTo}, but leaves out the bits of each field that all rows share. */
+    public void writePackedTo(ByteBuffer out) {
+        if (size < MIN_PACKED_ROWS) {
+            writeTo(out);
+            return;
+        }
+        out.putInt(-width).putInt(size).putInt(endCount).putInt(byteCount);
+        PackedFields.write(fields, width, size, out);
+        writeBytesTo(out);
+    }
+
+    /** Reads what {@link #writeTo} or {@link #writePackedTo} wrote. */
     public static Rows readFrom(ByteBuffer in) {
-        Rows rows = new Rows(in.getInt());
+        int signedWidth = in.getInt();
+        Rows rows = new Rows(Math.abs(signedWidth));
         rows.size = in.getInt();
         rows.endCount = in.getInt();
         rows.byteCount = in.getInt();
         rows.fields = new long[rows.size * rows.width];
-        in.asLongBuffer().get(rows.fields);
-        in.position(in.position() + rows.fields.length * Long.BYTES);
+        if (signedWidth < 0) {
+            PackedFields.read(in, rows.fields, rows.width, rows.size);
+        } else {
+            in.asLongBuffer().get(rows.fields);
+            in.position(in.position() + rows.fields.length * Long.BYTES);
+        }
         if (rows.endCount > 0) {
             rows.ends = new int[rows.endCount];
             rows.bytes = new byte[rows.byteCount];
@@ -226,6 +253,13 @@ public final class Rows implements RowView {
             in.position(in.position() + rows.endCount * Integer.BYTES).get(rows.bytes);
         }
         return rows;
+    }
+
+    private void writeBytesTo(ByteBuffer out) {
+        if (endCount > 0) {
+            out.asIntBuffer().put(ends, 0, endCount);
+            out.position(out.position() + endCount * Integer.BYTES).put(bytes, 0, byteCount);
+        }
     }
 
     private int bytesEnd(int row) {

@@ -31,6 +31,10 @@ public final class Endpoints {
         return number;
     }
 
+    public void reserve(int moreEndpoints) {
+        questions.reserve(moreEndpoints);
+    }
+
     public int size() {
         return questions.size();
     }

@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 
@@ -28,11 +29,20 @@ final class Handle {
 
     /** Returns what the table says is above an account: its parent, or its own true handle if it is a root. */
     static long storedAbove(TableView accounts, long address) {
-        int slot = Keys.addressIndex(address);
-        if (Forest.isRoot(accounts, slot)) {
-            return of(address, Forest.size(accounts, slot));
+        return above(accounts, address, Forest.state(accounts, Keys.addressIndex(address)));
+    }
+
+    /** Returns the same for the address in field 0 of each row. */
+    static long[] storedAbove(TableView accounts, Rows addresses) {
+        long[] aboves = new long[addresses.size()];
+        // No branch depends on these loads, so their cache misses overlap.
+        for (int row = 0; row < aboves.length; row++) {
+            aboves[row] = Forest.state(accounts, Keys.addressIndex(addresses.get(row, 0)));
         }
-        return of(Forest.parent(accounts, slot), Forest.formerRing(accounts, slot) == Forest.NONE ? 2 : 4);
+        for (int row = 0; row < aboves.length; row++) {
+            aboves[row] = above(accounts, addresses.get(row, 0), aboves[row]);
+        }
+        return aboves;
     }
 
     /** Marks the true handle of a root that is known to stay one when the pass ends. */
@@ -55,6 +65,14 @@ final class Handle {
     /** Returns a number below {@link #HASHES} that depends on the address alone. */
     static int hash(long handle) {
         return (int) (handle >>> HASH_SHIFT) & (HASHES - 1);
+    }
+
+    private static long above(TableView accounts, long address, long state) {
+        return Forest.isRoot(state)
+                ? of(address, Forest.sizeIn(state))
+                : of(
+                        Forest.parent(accounts, Keys.addressIndex(address)),
+                        Forest.reference(state) == Forest.NONE ? 2 : 4);
     }
 
     private static long of(long address, long leastSize) {

@@ -37,7 +37,7 @@ final class Hooks {
     private final int pass;
     private final PointerJumping jumping;
 
-    /** The roots that have had a proposal or a question, by slot. */
+    /** The roots that have had a proposal and the accounts that have had a question, by slot. */
     private final KeyedRows roots;
 
     /** Where to answer a question about a root once it is hooked, and the previous such row plus one. */
@@ -75,30 +75,15 @@ final class Hooks {
             count += proposals.size();
         }
         roots.reserve(count);
-        int[] candidates = new int[count];
-        int next = 0;
+        List<int[]> candidates = new ArrayList<>();
         for (Rows proposals : batches) {
-            for (int row = 0; row < proposals.size(); row++) {
-                candidates[next++] = consider(accounts, proposals, row, passedOn);
-            }
+            candidates.add(consider(proposals, Handle.storedAbove(accounts, proposals), passedOn));
         }
         merges.reserve(count);
         jumping.reserve(count);
         Outbox askers = step.outbox(PointerJumping.ANSWERS);
-        next = 0;
-        for (Rows proposals : batches) {
-            for (int row = 0; row < proposals.size(); row++) {
-                int root = candidates[next++];
-                if (root == PASSED_ON) {
-                    continue;
-                }
-                long best = roots.get(root, BEST);
-                if (best == proposals.get(row, Edge.FAR) && !isHooked(root)) {
-                    hook(root, proposals, row, step.number(), best, askers);
-                } else {
-                    passOn(best, proposals, row, passedOn);
-                }
-            }
+        for (int batch = 0; batch < batches.size(); batch++) {
+            choose(batches.get(batch), candidates.get(batch), step.number(), passedOn, askers);
         }
     }
 
@@ -115,16 +100,7 @@ final class Hooks {
         TableView accounts = step.table(Forest.ACCOUNTS);
         Outbox askers = step.outbox(PointerJumping.ANSWERS);
         for (Rows questions : step.inbox(PointerJumping.QUESTIONS)) {
-            for (int row = 0; row < questions.size(); row++) {
-                long address = questions.get(row, 0);
-                long above = above(accounts, address);
-                if (Handle.isSameAccount(above, address)) {
-                    int root = roots.insert(Keys.addressIndex(address));
-                    roots.set(root, WAITER, waiters.add(questions.get(row, 1), roots.get(root, WAITER)) + 1L);
-                } else {
-                    answer(askers, questions.get(row, 1), above);
-                }
-            }
+            answerOrKeep(questions, Handle.storedAbove(accounts, questions), askers);
         }
         boolean unsettled = sentUnsettledAnswer;
         sentUnsettledAnswer = false;
@@ -155,22 +131,55 @@ final class Hooks {
         targets.clear();
     }
 
-    /** Returns the root that a proposal may hook, or else passes the edge on. */
-    private int consider(TableView accounts, Rows proposals, int row, Rows passedOn) {
-        long near = proposals.get(row, Edge.NEAR);
-        long far = proposals.get(row, Edge.FAR);
-        long above = Handle.storedAbove(accounts, near);
-        if (Handle.isSameAccount(above, near)) {
-            int root = roots.insert(Keys.addressIndex(near));
-            if (isHooked(root)) {
-                above = pointer(root);
-            } else if (above < far) {
-                roots.set(root, BEST, Math.max(far, roots.get(root, BEST)));
-                return root;
+    /** Returns the root that each proposal may hook, and passes on those that can hook none. */
+    private int[] consider(Rows proposals, long[] storedAbove, Rows passedOn) {
+        int[] candidates = new int[proposals.size()];
+        for (int row = 0; row < candidates.length; row++) {
+            long near = proposals.get(row, Edge.NEAR);
+            long far = proposals.get(row, Edge.FAR);
+            long above = storedAbove[row];
+            if (Handle.isSameAccount(above, near)) {
+                int root = roots.insert(Keys.addressIndex(near));
+                if (isHooked(root)) {
+                    above = pointer(root);
+                } else if (above < far) {
+                    roots.set(root, BEST, Math.max(far, roots.get(root, BEST)));
+                    candidates[row] = root;
+                    continue;
+                }
+            }
+            passOn(above, proposals, row, passedOn);
+            candidates[row] = PASSED_ON;
+        }
+        return candidates;
+    }
+
+    private void choose(Rows proposals, int[] candidates, long order, Rows passedOn, Outbox askers) {
+        for (int row = 0; row < candidates.length; row++) {
+            int root = candidates[row];
+            if (root == PASSED_ON) {
+                continue;
+            }
+            long best = roots.get(root, BEST);
+            if (best == proposals.get(row, Edge.FAR) && !isHooked(root)) {
+                hook(root, proposals, row, order, best, askers);
+            } else {
+                passOn(best, proposals, row, passedOn);
             }
         }
-        passOn(above, proposals, row, passedOn);
-        return PASSED_ON;
+    }
+
+    private void answerOrKeep(Rows questions, long[] storedAbove, Outbox askers) {
+        for (int row = 0; row < storedAbove.length; row++) {
+            long address = questions.get(row, 0);
+            int root = roots.insert(Keys.addressIndex(address));
+            long above = isHooked(root) ? pointer(root) : storedAbove[row];
+            if (Handle.isSameAccount(above, address)) {
+                roots.set(root, WAITER, waiters.add(questions.get(row, 1), roots.get(root, WAITER)) + 1L);
+            } else {
+                answer(askers, questions.get(row, 1), above);
+            }
+        }
     }
 
     /** Adds an edge with a new near end, unless that is its far end too. */

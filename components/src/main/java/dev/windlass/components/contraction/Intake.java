@@ -40,13 +40,10 @@ final class Intake {
     }
 
     void prepare(Rows batch) {
+        endpoints.reserve(2 * batch.size());
+        links.reserve(batch.size());
         for (int row = 0; row < batch.size(); row++) {
-            int src = endpoints.add(batch, row, LinkEnd.SRC);
-            int dst = endpoints.add(batch, row, LinkEnd.DST);
-            if (joined.union(src, dst)) {
-                links.add(Endpoints.pair(src, dst), LinkRows.time(batch, row));
-                links.appendBytes(batch.bytes(), LinkRows.kindOffset(batch, row), LinkRows.kindLength(batch, row));
-            }
+            addLink(batch, row);
         }
     }
 
@@ -65,40 +62,64 @@ final class Intake {
         Table accounts = step.table(Forest.ACCOUNTS);
         Outbox askers = step.outbox(ANSWERS);
         for (Rows questions : step.inbox(QUESTIONS)) {
-            int[] slots = accounts.insertKeysOf(questions);
-            for (int row = 0; row < slots.length; row++) {
-                long address = Keys.address(partition, slots[row]);
-                long above = Handle.storedAbove(accounts, address);
-                askers.send(questions.get(row, Endpoints.REPLY_TO), address, above);
-                listener.accept(above);
-            }
+            answer(questions, accounts, askers, listener);
         }
     }
 
     /** Adds an edge for each link whose accounts may be in different components. */
     void addEdges(Superstep step, Rows edges) {
+        if (links.isEmpty()) {
+            return;
+        }
         List<Rows> batches = new ArrayList<>();
         step.inbox(ANSWERS).forEach(batches::add);
-        int count = batches.stream().mapToInt(Rows::size).sum();
-        long[] addresses = new long[count];
-        long[] handles = new long[count];
+        int endpointCount = batches.stream().mapToInt(Rows::size).sum();
+        long[] addresses = new long[endpointCount];
+        long[] handles = new long[endpointCount];
         for (Rows answers : batches) {
-            for (int row = 0; row < answers.size(); row++) {
-                int endpoint = Keys.addressIndex(answers.get(row, 0));
-                addresses[endpoint] = answers.get(row, 1);
-                handles[endpoint] = answers.get(row, 2);
-            }
+            scatter(answers, addresses, handles);
         }
         edges.reserve(links.size());
         for (int link = 0; link < links.size(); link++) {
-            int src = Endpoints.first(links.get(link, 0));
-            int dst = Endpoints.second(links.get(link, 0));
-            if (!Handle.isSameAccount(handles[src], handles[dst])) {
-                int edge = edges.add(handles[src], handles[dst], addresses[src] | Edge.SRC_BIT, addresses[dst]);
-                edges.set(edge, Edge.TIME, links.get(link, 1));
-                edges.appendBytes(links.bytes(), links.bytesOffset(link), links.bytesLength(link));
-            }
+            addEdge(link, addresses, handles, edges);
         }
         links.clear();
+    }
+
+    private void addLink(Rows batch, int row) {
+        int src = endpoints.add(batch, row, LinkEnd.SRC);
+        int dst = endpoints.add(batch, row, LinkEnd.DST);
+        if (joined.union(src, dst)) {
+            links.add(Endpoints.pair(src, dst), LinkRows.time(batch, row));
+            links.appendBytes(batch.bytes(), LinkRows.kindOffset(batch, row), LinkRows.kindLength(batch, row));
+        }
+    }
+
+    private void answer(Rows questions, Table accounts, Outbox askers, LongConsumer listener) {
+        int[] slots = accounts.insertKeysOf(questions);
+        for (int row = 0; row < slots.length; row++) {
+            long address = Keys.address(partition, slots[row]);
+            long above = Handle.storedAbove(accounts, address);
+            askers.send(questions.get(row, Endpoints.REPLY_TO), address, above);
+            listener.accept(above);
+        }
+    }
+
+    private static void scatter(Rows answers, long[] addresses, long[] handles) {
+        for (int row = 0; row < answers.size(); row++) {
+            int endpoint = Keys.addressIndex(answers.get(row, 0));
+            addresses[endpoint] = answers.get(row, 1);
+            handles[endpoint] = answers.get(row, 2);
+        }
+    }
+
+    private void addEdge(int link, long[] addresses, long[] handles, Rows edges) {
+        int src = Endpoints.first(links.get(link, 0));
+        int dst = Endpoints.second(links.get(link, 0));
+        if (!Handle.isSameAccount(handles[src], handles[dst])) {
+            int edge = edges.add(handles[src], handles[dst], addresses[src] | Edge.SRC_BIT, addresses[dst]);
+            edges.set(edge, Edge.TIME, links.get(link, 1));
+            edges.appendBytes(links.bytes(), links.bytesOffset(link), links.bytesLength(link));
+        }
     }
 }

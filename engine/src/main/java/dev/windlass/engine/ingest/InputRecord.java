@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.wire.Packed;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,9 @@ import java.util.TreeMap;
 
 /** One record of an input journal: a verdict, and the input that it accepted. */
 record InputRecord(Decision decision, List<WindowRows> accepted) {
-    static final StoredFormat<InputRecord> FORMAT = new StoredFormat<>("input", InputRecord.class, 1);
+    static final StoredFormat<InputRecord> FORMAT = new StoredFormat<>("input", InputRecord.class, 2).orPrevious();
 
-    record WindowRows(long window, Rows rows) {}
+    record WindowRows(long window, @Packed Rows rows) {}
 
     static InputRecord of(Submission submission, Verdict verdict, long decidedAt, EngineSettings settings) {
         List<WindowRows> accepted = split(submission.records(), verdict, settings);

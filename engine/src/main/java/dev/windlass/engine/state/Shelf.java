@@ -25,7 +25,7 @@ public final class Shelf implements AutoCloseable {
 
     /** Stores a copy of the rows, and returns a ticket for them. */
     public long put(Rows rows) {
-        int bytes = Math.toIntExact((rows.encodedBytes() + Long.BYTES - 1) & -Long.BYTES);
+        int bytes = Math.toIntExact((rows.packedBytes() + Long.BYTES - 1) & -Long.BYTES);
         while (currentChunk < chunks.size() && chunks.get(currentChunk).capacity() - usedBytes < bytes) {
             currentChunk++;
             usedBytes = 0;
@@ -39,7 +39,7 @@ public final class Shelf implements AutoCloseable {
                     region.allocate(Math.max(bytes, chunkBytes)).asByteBuffer().order(ByteOrder.nativeOrder()));
         }
         long ticket = (long) currentChunk << Integer.SIZE | usedBytes;
-        rows.writeTo(bufferAt(ticket));
+        rows.writePackedTo(bufferAt(ticket));
         usedBytes += bytes;
         return ticket;
     }

@@ -123,7 +123,9 @@ abstract class Codec {
             List<RecordComponent> components = List.of(type.getRecordComponents());
             accessors = components.stream().map(RecordComponent::getAccessor).toArray(Method[]::new);
             codecs = components.stream()
-                    .map(component -> of(component.getGenericType()))
+                    .map(component -> component.isAnnotationPresent(Packed.class)
+                            ? Scalars.PACKED_ROWS
+                            : of(component.getGenericType()))
                     .toArray(Codec[]::new);
             try {
                 constructor = type.getDeclaredConstructor(

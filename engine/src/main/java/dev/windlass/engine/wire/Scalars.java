@@ -12,6 +12,9 @@ import java.util.function.ToLongFunction;
 
 /** The codecs of the types that have no components. */
 final class Scalars {
+    static final Codec PACKED_ROWS =
+            new Scalar<>(Rows.class, Rows::packedBytes, (out, rows) -> rows.writePackedTo(out), Rows::readFrom);
+
     private static final Codec INT =
             new Scalar<>(Integer.class, _ -> Integer.BYTES, ByteBuffer::putInt, ByteBuffer::getInt);
     private static final Codec LONG =

@@ -25,6 +25,11 @@ public record StoredFormat<T>(String description, Class<T> type, int version, Ma
         return new StoredFormat<>(description, type, version, Map.copyOf(all));
     }
 
+    /** Returns a format that also reads the version before it, whose bytes were a special case of its own. */
+    public StoredFormat<T> orPrevious() {
+        return orOlder(new StoredFormat<>(description, type, version - 1), Function.identity());
+    }
+
     public byte[] encode(T value) {
         Codec codec = Codec.of(type);
         byte[] bytes = new byte[Math.toIntExact(1 + codec.size(value))];

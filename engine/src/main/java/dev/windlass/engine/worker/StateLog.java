@@ -29,8 +29,9 @@ import java.util.function.Supplier;
  * therefore names the window that it builds on, and overrides whatever came after that.
  */
 final class StateLog {
-    private static final StoredFormat<Changes> CHANGES = new StoredFormat<>("state", Changes.class, 1);
-    static final StoredFormat<WindowChanges> IMAGE = new StoredFormat<>("state checkpoint", WindowChanges.class, 1);
+    private static final StoredFormat<Changes> CHANGES = new StoredFormat<>("state", Changes.class, 2).orPrevious();
+    static final StoredFormat<WindowChanges> IMAGE =
+            new StoredFormat<>("state checkpoint", WindowChanges.class, 2).orPrevious();
 
     private final NodeContext node;
     private final Journal journal;

@@ -70,7 +70,15 @@ public final class Forest {
     private Forest() {}
 
     public static boolean isRoot(TableView accounts, int slot) {
-        return kind(accounts.get(slot, STATE)) != ATTACHED;
+        return isRoot(state(accounts, slot));
+    }
+
+    public static long state(TableView accounts, int slot) {
+        return accounts.get(slot, STATE);
+    }
+
+    public static boolean isRoot(long state) {
+        return kind(state) != ATTACHED;
     }
 
     /** Returns the size of a root's component. */

@@ -8,6 +8,7 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.components.common.AccountLayout;
+import java.util.function.IntUnaryOperator;
 
 /** Changes one partition's {@link Forest}, and keeps its archives and its {@link SizeIndex} in step. */
 public final class ForestWriter {
@@ -35,13 +36,18 @@ public final class ForestWriter {
         nextMerge = phase.archive(MergeLog.MERGES).size();
     }
 
-    public long size(int root) {
-        return Forest.size(accounts, root);
+    /** Returns the sizes of many roots. Their cache misses overlap, which makes later calls about them cheap too. */
+    public long[] sizes(int count, IntUnaryOperator roots) {
+        long[] found = new long[count];
+        for (int index = 0; index < count; index++) {
+            found[index] = size(roots.applyAsInt(index));
+        }
+        return found;
     }
 
     /** Returns the size of the previous window's largest ring within a root that this pass has not grown yet. */
-    public long largestPart(int root) {
-        return root < accounts.carriedSize() ? start.largestPart(root, size(root)) : 0;
+    public long largestPart(int root, long size) {
+        return root < accounts.carriedSize() ? start.largestPart(root, size) : 0;
     }
 
     /** Adds a row whose key is a root's label, and returns its number. */
@@ -122,6 +128,10 @@ public final class ForestWriter {
         formerRings.flush();
         sizeEntries.flush();
         arrivals.flush();
+    }
+
+    private long size(int root) {
+        return Forest.size(accounts, root);
     }
 
     /** Gathers rows for one append, and tells at once which number each will get. */

@@ -1,0 +1,61 @@
+package dev.windlass.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowsTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 127, 128, 129, 1_000})
+    void packedRowsComeBackWhicheverBitsVary(int size) {
+        SplittableRandom random = new SplittableRandom(size);
+        for (int round = 0; round < 200; round++) {
+            Rows rows = randomRows(random, size, round % 3 == 0);
+            ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(rows.packedBytes()))
+                    .order(round % 2 == 0 ? ByteOrder.LITTLE_ENDIAN : ByteOrder.BIG_ENDIAN);
+
+            rows.writePackedTo(buffer);
+            assertThat(buffer.hasRemaining()).isFalse();
+            Rows read = Rows.readFrom(buffer.flip());
+
+            assertThat(buffer.hasRemaining()).isFalse();
+            assertThat(plain(read)).isEqualTo(plain(rows));
+        }
+    }
+
+    @Test
+    void aFlaggedAddressTakesFourBytesAndAConstantNone() {
+        Rows rows = new Rows(2);
+        for (int row = 0; row < 10_000; row++) {
+            rows.add(Keys.address(row % 40, row * 100) | (long) row << 63, 7);
+        }
+
+        assertThat(rows.packedBytes()).isBetween(40_000L, 40_100L);
+    }
+
+    private static Rows randomRows(SplittableRandom random, int size, boolean withBytes) {
+        long[] masks = {0, -1, 1L << random.nextInt(64), -1L >>> random.nextInt(64), -1L << random.nextInt(64), 0};
+        masks[5] = Keys.address(-1 >>> random.nextInt(32), -1 >>> random.nextInt(32));
+        long shared = random.nextLong();
+        Rows rows = new Rows(masks.length);
+        for (int row = 0; row < size; row++) {
+            rows.add();
+            for (int field = 0; field < masks.length; field++) {
+                rows.set(row, field, shared ^ (random.nextLong() & masks[field]));
+            }
+            rows.appendBytes(new byte[] {(byte) row, 2}, 0, withBytes ? random.nextInt(3) : 0);
+        }
+        return rows;
+    }
+
+    private static byte[] plain(Rows rows) {
+        ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(rows.encodedBytes()));
+        rows.writeTo(buffer);
+        return buffer.array();
+    }
+}
