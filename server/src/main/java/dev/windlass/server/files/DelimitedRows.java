@@ -8,6 +8,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import dev.windlass.server.CommandFailure;
 import java.io.Reader;
+import java.io.StringReader;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,21 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
     private static final int DATE_LENGTH = "2024-01-31".length();
 
     private final Row row = new Row();
+    private final long linesAbove;
     private final boolean spaceSeparated;
     private final boolean comments;
     private final Iterator<Row> rows;
 
     DelimitedRows(Reader text, Separator separator, boolean comments) {
+        this(text, 1, /* mayHaveQuotes= */ true, separator, comments);
+    }
+
+    DelimitedRows(Lines lines, Separator separator, boolean comments) {
+        this(new StringReader(lines.text()), lines.firstLine(), lines.text().indexOf('"') >= 0, separator, comments);
+    }
+
+    private DelimitedRows(Reader text, long firstLine, boolean mayHaveQuotes, Separator separator, boolean comments) {
+        this.linesAbove = firstLine - 1;
         this.spaceSeparated = separator == Separator.SPACE;
         this.comments = comments;
         rows = CsvReader.builder()
@@ -34,7 +45,8 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
-                .trimWhitespacesAroundQuotes(true)
+                // This selects the slower of the library's two parsers.
+                .trimWhitespacesAroundQuotes(mayHaveQuotes)
                 .maxBufferSize(Row.MAX_CHARS)
                 .build(this, text)
                 .iterator();
@@ -53,8 +65,13 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
     }
 
     @Override
+    public long line() {
+        return row.line();
+    }
+
+    @Override
     protected void beginRecord(long line) {
-        row.begin(line);
+        row.begin(linesAbove + line);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package dev.windlass.server.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkEnd;
 import dev.windlass.server.text.Excerpts;
 import java.util.EnumSet;
 import java.util.Set;
@@ -41,17 +45,23 @@ final class Doubts {
         this.tally = tally;
     }
 
-    /** Looks at a cell that holds a text id. Each kind of doubt is reported once. */
-    void check(Row row, int column) {
-        if (++checked > THOROUGH_IDS && row.length(column) > SHORT_ID_BYTES) {
+    /** Looks at the text ids of a link in the layout of {@link FileLinks}. Each kind of doubt is reported once. */
+    void check(Rows links, int link) {
+        check(links, link, LinkEnd.SRC);
+        check(links, link, LinkEnd.DST);
+    }
+
+    private void check(Rows links, int link, LinkEnd end) {
+        int length = end.textLength(links, link);
+        if (length == 0 || (++checked > THOROUGH_IDS && length > SHORT_ID_BYTES)) {
             return;
         }
-        String id = row.text(column);
+        String id = new String(links.bytes(), end.textOffset(links, link), length, UTF_8);
         for (Kind kind : unseen) {
             if (kind.pattern.matcher(id).matches()) {
                 unseen.remove(kind);
                 tally.warn(
-                        row.line(),
+                        FileLinks.line(links, link),
                         Excerpts.quote(id) + " looks like " + kind.words + ", but is read as an account's id");
                 return;
             }

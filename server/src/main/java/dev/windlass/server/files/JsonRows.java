@@ -32,8 +32,9 @@ final class JsonRows implements RowSource {
     private final Row row = new Row();
     private long line;
 
-    JsonRows(BufferedReader text, List<String> knownNames) {
+    JsonRows(BufferedReader text, long firstLine, List<String> knownNames) {
         this.text = text;
+        line = firstLine - 1;
         knownNames.forEach(this::columnOf);
     }
 
@@ -60,6 +61,11 @@ final class JsonRows implements RowSource {
             }
         }
         return row;
+    }
+
+    @Override
+    public long line() {
+        return line;
     }
 
     static boolean isComment(String line) {

@@ -34,7 +34,7 @@ record Layout(@Nullable Separator separator, List<String> names, long lastLineAb
     }
 
     private static Layout json(String start) {
-        JsonRows rows = new JsonRows(new BufferedReader(new StringReader(start)), List.of());
+        JsonRows rows = new JsonRows(new BufferedReader(new StringReader(start)), 1, List.of());
         Sample sample = Sample.of(rows);
         if (sample.rows().isEmpty()) {
             throw new CommandFailure("no line near the start is a valid JSON object such as {\"src\": 1, \"dst\": 2}");
@@ -65,7 +65,15 @@ record Layout(@Nullable Separator separator, List<String> names, long lastLineAb
     }
 
     RowSource rows(BufferedReader text, FileOptions options) {
-        return separator == null ? new JsonRows(text, names) : new DelimitedRows(text, separator, !options.noComments);
+        return separator == null
+                ? new JsonRows(text, 1, names)
+                : new DelimitedRows(text, separator, !options.noComments);
+    }
+
+    RowSource rows(Lines lines, FileOptions options) {
+        return separator == null
+                ? new JsonRows(new BufferedReader(new StringReader(lines.text())), lines.firstLine(), names)
+                : new DelimitedRows(lines, separator, !options.noComments);
     }
 
     /** Says what was decided, so that no decision is silent. */

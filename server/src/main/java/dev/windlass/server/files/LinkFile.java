@@ -1,6 +1,5 @@
 package dev.windlass.server.files;
 
-import dev.windlass.api.Rows;
 import dev.windlass.server.CommandFailure;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -8,16 +7,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Reads a whole file of links, in any of the forms that the package understands. */
 public final class LinkFile {
     /** How commands describe their file parameter. */
     public static final String DESCRIPTION = "Separated values or JSON lines, perhaps gzipped. - is standard input.";
-
-    private static final int PROGRESS_ROWS = 1 << 16;
-
-    /** A file whose first rows are all refused is being read wrongly, and the rest would only repeat the message. */
-    private static final int HOPELESS_ROWS = 100;
 
     /**
      * What a command wants from a file, besides the accounts.
@@ -43,9 +38,9 @@ public final class LinkFile {
         SortedLinks sorted = new SortedLinks(window.toMillis(), SortedLinks.RUN_BYTES);
         try {
             scan(file, options, (input, layout) -> {
-                LinkReader reader = new LinkReader(layout, options, needs, tally);
-                tally.say("Reading " + nameOf(file) + ": " + reader.describe());
-                copy(layout.rows(input.reader(), options), reader, sorted, input, tally);
+                Supplier<LinkReader> newReader = () -> new LinkReader(layout, options, needs);
+                tally.say("Reading " + nameOf(file) + ": " + newReader.get().describe());
+                copy(input, newReader, sorted, tally);
             });
             return sorted;
         } catch (CommandFailure e) {
@@ -73,25 +68,14 @@ public final class LinkFile {
         return file.equals(TextInput.STANDARD_INPUT) ? "standard input" : file;
     }
 
-    private static void copy(RowSource rows, LinkReader reader, SortedLinks sorted, TextInput input, Tally tally)
-            throws IOException {
-        Rows links = new Rows(FileLinks.WIDTH, SortedLinks.BLOCK_ROWS);
-        for (Row row = rows.next(); row != null; row = rows.next()) {
-            reader.read(row, links);
-            if (links.size() == SortedLinks.BLOCK_ROWS) {
-                sorted.add(links);
-                links.truncate(0);
-            }
-            if (tally.rows() % PROGRESS_ROWS == 0) {
+    private static void copy(TextInput input, Supplier<LinkReader> newReader, SortedLinks sorted, Tally tally) {
+        Collector collector = new Collector(sorted, tally);
+        try (Sections sections = new Sections(input, newReader)) {
+            for (Section section = sections.next(); section != null; section = sections.next()) {
+                collector.add(section);
                 tally.progress(() -> "Read " + tally.rows() + " rows" + input.shareRead());
             }
-            if (tally.refused() == HOPELESS_ROWS && links.isEmpty() && sorted.size() == 0) {
-                tally.say("Stopped at line " + row.line());
-                throw new CommandFailure(
-                        "none of its first rows is a link. Check --src, --dst, --time and --separator");
-            }
         }
-        sorted.add(links);
     }
 
     private static String explain(String name, Throwable failure) {

@@ -3,15 +3,16 @@ package dev.windlass.server.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Rows;
-import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns each row into exactly one of three things: a link, a refusal or a skipped row. */
+/** Turns each row into exactly one of three things: a link, a refusal or a skipped row. For one thread. */
 final class LinkReader {
     /** U+FFFD, which stands for bytes that could not be decoded. */
     private static final byte[] UNDECODED = "\ufffd".getBytes(UTF_8);
@@ -19,20 +20,17 @@ final class LinkReader {
     private final Layout layout;
     private final Columns columns;
     private final @Nullable TimeColumn time;
-    private final Tally tally;
-    private final Doubts doubts;
+    private final FileOptions options;
     private final int src;
     private final int dst;
     private final int kind;
     private final int weight;
     private final int width;
     private final byte[] srcName;
-    private boolean warnedOfComment;
 
-    LinkReader(Layout layout, FileOptions options, LinkFile.Needs needs, Tally tally) {
+    LinkReader(Layout layout, FileOptions options, LinkFile.Needs needs) {
         this.layout = layout;
-        this.tally = tally;
-        doubts = new Doubts(tally);
+        this.options = options;
         columns = new Columns(layout.names(), layout.body(), options, needs);
         src = columns.of(Role.SRC);
         dst = columns.of(Role.DST);
@@ -53,22 +51,36 @@ final class LinkReader {
         return layout.describe(columns, time);
     }
 
-    /** Adds the row's link, if it has one, to rows in the layout of {@link FileLinks}. */
-    void read(Row row, Rows out) {
-        tally.countRow();
+    Section read(Lines lines) {
+        Section section = new Section();
+        RowSource rows = layout.rows(lines, options);
+        try {
+            for (Row row = rows.next(); row != null; row = rows.next()) {
+                read(row, section);
+            }
+        } catch (CommandFailure e) {
+            section.unfinished = new Section.Unfinished(lines.from(rows.line()), e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return section;
+    }
+
+    private void read(Row row, Section out) {
+        out.rows++;
         String fault = row.fault();
         if (row.isComment()) {
-            warnIfLink(row);
-            tally.skip();
+            warnIfLink(row, out);
+            out.skipped++;
         } else if (fault != null) {
-            tally.refuse(row.line(), Tally.INVALID, fault);
+            out.refuse(row.line(), fault);
         } else if (row.width() == 0 || row.line() <= layout.lastLineAbove() || repeatsHeader(row)) {
-            tally.skip();
+            out.skipped++;
         } else {
             try {
-                add(row, out);
+                add(row, out.links);
             } catch (IllegalArgumentException e) {
-                tally.refuse(row.line(), Tally.INVALID, String.valueOf(e.getMessage()));
+                out.refuse(row.line(), String.valueOf(e.getMessage()));
             }
         }
     }
@@ -109,12 +121,6 @@ final class LinkReader {
                         + " is not valid UTF-8. Name the file's encoding, as in --encoding windows-1252");
             }
         }
-        if (LinkEnd.SRC.textLength(out, link) > 0) {
-            doubts.check(row, src);
-        }
-        if (LinkEnd.DST.textLength(out, link) > 0) {
-            doubts.check(row, dst);
-        }
     }
 
     private static double readWeight(String text) {
@@ -138,10 +144,10 @@ final class LinkReader {
     }
 
     /** A line such as {@code #1001,#1002} may be a link between order numbers, or one that was commented out. */
-    private void warnIfLink(Row row) {
+    private void warnIfLink(Row row, Section out) {
         Separator separator = layout.separator();
         String text = row.text(0);
-        if (warnedOfComment
+        if (out.warnsOfComment
                 || separator == null
                 || row.cells() > 1
                 || text.isEmpty()
@@ -152,8 +158,7 @@ final class LinkReader {
         if (!lines.isEmpty()
                 && lines.getFirst().width() > Math.max(src, dst)
                 && !lines.getFirst().cells().equals(layout.names())) {
-            warnedOfComment = true;
-            tally.warn(
+            out.warnOfComment(
                     row.line(),
                     Excerpts.quote("#" + text) + " is skipped as a comment. If ids start with #, add --no-comments");
         }

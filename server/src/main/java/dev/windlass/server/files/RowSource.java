@@ -8,4 +8,7 @@ interface RowSource {
     /** Returns the next row, which is valid until the next call, or null at the end. */
     @Nullable
     Row next() throws IOException;
+
+    /** Returns the line on which the latest row began, also if it could not be read. */
+    long line();
 }

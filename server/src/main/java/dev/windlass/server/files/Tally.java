@@ -39,6 +39,11 @@ public final class Tally {
         rows++;
     }
 
+    void count(long moreRows, long skippedAmongThem) {
+        rows += moreRows;
+        skipped += skippedAmongThem;
+    }
+
     void skip() {
         skipped++;
     }

@@ -24,15 +24,21 @@ import org.apache.commons.io.input.BoundedInputStream;
  */
 final class TextInput implements Closeable {
     static final String STANDARD_INPUT = "-";
+    static final int SECTION_CHARS = 1 << 18;
 
     private static final int BUFFER_BYTES = 1 << 16;
     private static final int START_CHARS = 1 << 18;
+    private static final int MAX_LINE_CHARS = 1 << 24;
 
     private final BoundedInputStream counted;
     private final long sizeBytes;
     private final BufferedReader reader;
+    private final InputStream raw;
+    private final char[] section = new char[SECTION_CHARS];
+    private long nextLine = 1;
 
     private TextInput(InputStream raw, long sizeBytes, Charset encoding) throws IOException {
+        this.raw = raw;
         this.sizeBytes = sizeBytes;
         counted = BoundedInputStream.builder().setInputStream(raw).get();
         BOMInputStream bytes = BOMInputStream.builder()
@@ -77,6 +83,31 @@ final class TextInput implements Closeable {
         return start.substring(0, end + 1);
     }
 
+    /** Consumes about {@link #SECTION_CHARS} of whole lines. At the end of the file there are none. */
+    Lines nextLines() throws IOException {
+        String start = new String(section, 0, IOUtils.read(reader, section));
+        Lines lines = new Lines(nextLine, start.length() < SECTION_CHARS ? start : start + restOfLine(start));
+        nextLine = lines.nextLine();
+        return lines;
+    }
+
+    private String restOfLine(String start) throws IOException {
+        StringBuilder rest = new StringBuilder();
+        int c = reader.read();
+        for (; c >= 0 && c != '\n' && c != '\r'; c = reader.read()) {
+            if (rest.append((char) c).length() > MAX_LINE_CHARS) {
+                throw new CommandFailure("line %d has over %,d characters. Put each link on a line"
+                        .formatted(new Lines(nextLine, start).nextLine(), MAX_LINE_CHARS));
+            }
+        }
+        reader.mark(1);
+        if (c == '\r' && reader.read() == '\n') {
+            return rest + "\r\n";
+        }
+        reader.reset();
+        return c < 0 ? rest.toString() : rest.append((char) c).toString();
+    }
+
     BufferedReader reader() {
         return reader;
     }
@@ -86,8 +117,9 @@ final class TextInput implements Closeable {
         return sizeBytes == 0 ? "" : " (" + 100 * counted.getCount() / sizeBytes + "%)";
     }
 
+    /** Closing the reader would wait for a thread that is reading ahead from a silent pipe. */
     @Override
     public void close() throws IOException {
-        reader.close();
+        raw.close();
     }
 }

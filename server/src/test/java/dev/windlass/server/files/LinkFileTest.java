@@ -10,14 +10,17 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 import dev.windlass.server.CommandFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkFileTest {
     private static final String ROWS = "1,2,1700000000\ncard#1,007,1700000060\n3,1,1700000120\n";
@@ -133,6 +136,44 @@ class LinkFileTest {
                         "line 8: invalid: the time 'soon'",
                         "line 9: invalid: src",
                         "10 rows read: 2 accepted, 5 refused (5 invalid), 3 skipped");
+    }
+
+    /** Most line ends are inside quotes, so sections often begin in the middle of a row. */
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void aFileOfManySectionsIsReadAsOne(String end) throws IOException {
+        Random random = new Random(end.hashCode());
+        StringBuilder text = new StringBuilder("src,dst,time,memo" + end);
+        List<String> links = new ArrayList<>();
+        List<String> refusals = new ArrayList<>();
+        for (int row = 0, line = 2; text.length() < 12 * TextInput.SECTION_CHARS; row++, line++) {
+            boolean refused = random.nextInt(500) == 0;
+            if (refused) {
+                refusals.add("line " + line + ": invalid: the time 'x" + row + "'");
+            } else {
+                links.add(row + "|b|5|");
+            }
+            int memoLines = text.length() > 8 * TextInput.SECTION_CHARS ? 0 : row == 999 ? 70_000 : random.nextInt(9);
+            String memo = memoLines == 0 ? "" : '"' + ("8,9,5" + end).repeat(memoLines) + '"';
+            text.append(row + ",b," + (refused ? "x" + row : "5") + "," + memo + end);
+            line += memoLines;
+        }
+
+        Reading reading = Reading.of(text.toString());
+
+        assertThat(reading.links()).isEqualTo(links);
+        assertThat(reading.told())
+                .containsSubsequence(refusals)
+                .contains("%d rows read: %d accepted".formatted(1 + links.size() + refusals.size(), links.size()));
+    }
+
+    @Test
+    void aQuoteThatIsNeverClosedIsFoundInAnySection() {
+        String rows = "1,2,5\n".repeat(100_000);
+
+        assertThatThrownBy(() -> Reading.of(rows + "\"" + rows)).hasMessageContaining("line 100001 has a quote");
+        assertThatThrownBy(() -> Reading.of(rows + "\"" + rows.repeat(5)))
+                .hasMessageContaining("line 100001 has a quote");
     }
 
     @Test
