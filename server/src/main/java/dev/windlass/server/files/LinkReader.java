@@ -53,6 +53,7 @@ final class LinkReader {
 
     Section read(Lines lines) {
         Section section = new Section();
+        section.links.reserve((int) (lines.nextLine() - lines.firstLine()));
         RowSource rows = layout.rows(lines, options);
         try {
             for (Row row = rows.next(); row != null; row = rows.next()) {

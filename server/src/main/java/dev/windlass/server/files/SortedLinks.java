@@ -6,6 +6,7 @@ import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.CommandFailure;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.PriorityQueue;
@@ -13,6 +14,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file's links, taken in the order of their windows and, within a window, of their lines.
@@ -30,6 +34,9 @@ public final class SortedLinks implements AutoCloseable {
     private final Queue<Run> runs =
             new PriorityQueue<>(Comparator.<Run>comparingLong(run -> run.window).thenComparingInt(run -> run.number));
     private Rows unsorted = new Rows(FileLinks.WIDTH);
+
+    /** Takes turns with {@link #unsorted}, since memory that the process has not used yet costs more than the copying. */
+    private Rows spilled = new Rows(FileLinks.WIDTH);
 
     /** The run being sorted while the next is read. Until it is done, it alone touches the spool and the runs. */
     private CompletableFuture<?> spilling = CompletableFuture.completedFuture(null);
@@ -58,7 +65,10 @@ public final class SortedLinks implements AutoCloseable {
         if (unsorted.encodedBytes() >= runBytes) {
             awaitSpill();
             Rows full = unsorted;
-            unsorted = new Rows(FileLinks.WIDTH, full.size());
+            unsorted = spilled;
+            unsorted.truncate(0);
+            unsorted.reserve(full.size());
+            spilled = full;
             spilling = CompletableFuture.runAsync(() -> addRun(full, /* spill= */ true));
         }
     }
@@ -80,6 +90,7 @@ public final class SortedLinks implements AutoCloseable {
 
     public boolean hasNext() {
         awaitSpill();
+        spilled.clear();
         if (!unsorted.isEmpty()) {
             addRun(unsorted, /* spill= */ false);
             unsorted.clear();
@@ -119,32 +130,36 @@ public final class SortedLinks implements AutoCloseable {
 
     private void addRun(Rows links, boolean spill) {
         int count = links.size();
-        long[] windows = new long[count];
-        long[] rows = new long[count];
-        boolean inOrder = true;
-        for (int row = 0; row < count; row++) {
-            windows[row] = windowOf(links, row);
-            rows[row] = row;
-            inOrder &= row == 0 || windows[row - 1] <= windows[row];
-        }
-        if (!inOrder) {
-            LongArrays.radixSort(windows, rows);
-        }
+        long[] order = orderOf(links);
         Run run = new Run(runs.size());
+        Rows reused = new Rows(FileLinks.WIDTH);
         for (int from = 0; from < count; from += BLOCK_ROWS) {
             int to = Math.min(count, from + BLOCK_ROWS);
-            Rows block = new Rows(FileLinks.WIDTH, to - from);
-            if (inOrder) {
+            Rows block = spill ? reused : new Rows(FileLinks.WIDTH, to - from);
+            block.truncate(0);
+            if (order == null) {
                 block.addRange(links, from, to);
             } else {
                 for (int i = from; i < to; i++) {
-                    block.addCopy(links, (int) rows[i]);
+                    block.addCopy(links, (int) order[i]);
                 }
             }
             run.blocks.add(spill ? spool.write(block) : () -> block);
         }
         run.moveTo(0);
         runs.add(run);
+    }
+
+    /** Returns the rows' numbers in the order of their windows, or null if that is the order they are in. */
+    private long @Nullable [] orderOf(Rows links) {
+        if (IntStream.range(1, links.size()).allMatch(row -> windowOf(links, row - 1) <= windowOf(links, row))) {
+            return null;
+        }
+        long[] windows = new long[links.size()];
+        Arrays.setAll(windows, row -> windowOf(links, row));
+        long[] rows = LongStream.range(0, links.size()).toArray();
+        LongArrays.radixSort(windows, rows);
+        return rows;
     }
 
     private long windowOf(Rows links, int row) {

@@ -44,7 +44,7 @@ final class FileBatches {
     }
 
     Cut next() {
-        Rows rows = new Rows(FileLinks.WIDTH);
+        Rows rows = new Rows(FileLinks.WIDTH, MAX_LINKS);
         long first = links.nextWindow();
         long last = first;
         int windows = 1;
