@@ -74,11 +74,15 @@ final class Bodies {
 
     private static Problem tooLarge() {
         return new Problem(
-                HttpStatus.PAYLOAD_TOO_LARGE_413, "The body is larger than the limit of " + (MAX_BYTES >> 20) + " MiB");
+                        HttpStatus.PAYLOAD_TOO_LARGE_413,
+                        "The body is larger than the limit of " + (MAX_BYTES >> 20) + " MiB")
+                .closing();
     }
 
     private static Problem tooSlow() {
         return new Problem(
-                HttpStatus.REQUEST_TIMEOUT_408, "The body did not arrive within " + MAX_TIME.toSeconds() + " seconds");
+                        HttpStatus.REQUEST_TIMEOUT_408,
+                        "The body did not arrive within " + MAX_TIME.toSeconds() + " seconds")
+                .closing();
     }
 }

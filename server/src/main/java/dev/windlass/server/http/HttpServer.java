@@ -12,7 +12,6 @@ import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.DetectorConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
@@ -34,7 +33,8 @@ public final class HttpServer implements AutoCloseable {
     private final Server server;
     private final ServerConnector connector;
 
-    private HttpServer(List<Route> routes, Set<String> hostNames, Optional<SSLContext> tls, Guard guard) {
+    private HttpServer(
+            List<Route> routes, Set<String> hostNames, Optional<SSLContext> tls, Guard guard, int maxConnections) {
         // Platform threads, because the operating system pre-empts them. On virtual threads, decoding large bodies
         // would keep the engine's heartbeats off the carriers.
         int laneThreads = routes.stream()
@@ -53,12 +53,11 @@ public final class HttpServer implements AutoCloseable {
         // Jetty's checks protect servers that map paths to files. Ours hold ids, which may be "..", or contain "/".
         http.setUriCompliance(UriCompliance.UNSAFE);
 
-        connector = new ServerConnector(server, 1, 1, new HttpConnectionFactory(http));
+        connector = new LimitedConnector(server, maxConnections, new HttpConnectionFactory(http));
         tls.ifPresent(this::useTls);
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
         connector.setIdleTimeout(Bodies.MAX_TIME.toMillis());
         server.addConnector(connector);
-        server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
         server.setHandler(new Router(routes, new SiteGuard(hostNames, tls.isPresent()), guard));
         server.setErrorHandler(Router::refuseMalformed);
     }
@@ -77,11 +76,24 @@ public final class HttpServer implements AutoCloseable {
             Guard guard,
             RequestObserver observer)
             throws IOException {
+        return start(address, hostNames, routes, tls, guard, observer, MAX_CONNECTIONS);
+    }
+
+    static HttpServer start(
+            InetSocketAddress address,
+            List<String> hostNames,
+            List<Route> routes,
+            Optional<SSLContext> tls,
+            Guard guard,
+            RequestObserver observer,
+            int maxConnections)
+            throws IOException {
         HttpServer http = new HttpServer(
                 routes,
                 hostNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toSet()),
                 tls,
-                guard);
+                guard,
+                maxConnections);
         http.server.setRequestLog((request, response) -> observer.answered(
                 Router.routeOf(request), response.getStatus(), System.nanoTime() - request.getBeginNanoTime()));
         http.connector.setHost(address.getHostString());

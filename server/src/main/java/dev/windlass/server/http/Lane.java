@@ -1,18 +1,25 @@
 package dev.windlass.server.http;
 
+import java.time.Duration;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
- * Bounds the threads and memory that one kind of request may hold, so that no kind starves another. Past either bound
+ * Bounds the threads, the memory and the rate of one kind of request, so that no kind starves another. Past any bound
  * a request is refused at once. Nothing queues.
  */
 public final class Lane {
+    private static final int CALLS_A_SECOND_PER_PLACE = 100;
+    private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final String kind;
     private final int maxRequests;
     private final long maxBytes;
     private final Runnable onRefusal;
     private int requests;
     private long bytes;
+
+    /** When the calls so far would have ended, had they come evenly at the highest rate. It may run a second ahead. */
+    private long paidUntilNanos = System.nanoTime();
 
     /** Creates a lane for a {@code kind} of requests, which is named in the plural. */
     public Lane(String kind, int maxRequests, long maxBytes) {
@@ -35,6 +42,13 @@ public final class Lane {
         if (requests == maxRequests) {
             throw refusal("This node is already serving its limit of %d %s".formatted(maxRequests, kind));
         }
+        long now = System.nanoTime();
+        int maxRate = maxRequests * CALLS_A_SECOND_PER_PLACE;
+        long aheadNanos = Math.max(0, paidUntilNanos - now) + SECOND_NANOS / maxRate;
+        if (aheadNanos > SECOND_NANOS) {
+            throw refusal("This node is already serving its limit of %d %s a second".formatted(maxRate, kind));
+        }
+        paidUntilNanos = now + aheadNanos;
         requests++;
         return new Pass();
     }

@@ -11,6 +11,7 @@ public final class Problem extends RuntimeException {
 
     private final int status;
     private final Map<String, Object> fields = new LinkedHashMap<>();
+    private boolean closing;
 
     public Problem(int status, String detail) {
         super(detail, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
@@ -37,6 +38,16 @@ public final class Problem extends RuntimeException {
     public Problem with(String name, Object value) {
         fields.put(name, value);
         return this;
+    }
+
+    /** Has the connection closed after the reply. */
+    Problem closing() {
+        closing = true;
+        return this;
+    }
+
+    boolean isClosing() {
+        return closing;
     }
 
     public int status() {

@@ -73,6 +73,7 @@ final class Router extends Handler.Abstract {
     }
 
     private void dispatch(Request request, Response response) throws IOException, InterruptedException {
+        LimitedConnector.refuseIfSurplus(request);
         sites.check(request);
         List<String> path = Route.segments(path(request));
         Route route = routes.stream()
@@ -131,9 +132,10 @@ final class Router extends Handler.Abstract {
             case HttpStatus.UNAUTHORIZED_401 -> response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
             case HttpStatus.METHOD_NOT_ALLOWED_405 ->
                 response.getHeaders().put(HttpHeader.ALLOW, allowedMethods(request));
-            case HttpStatus.REQUEST_TIMEOUT_408, HttpStatus.PAYLOAD_TOO_LARGE_413 ->
-                response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
             default -> {}
+        }
+        if (problem.isClosing()) {
+            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
         }
         // Most clients send their whole body before they read. If the rest were not discarded, they would see a reset
         // connection in place of the refusal. Discarding holds no thread and no memory.

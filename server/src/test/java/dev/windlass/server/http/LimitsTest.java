@@ -1,0 +1,65 @@
+package dev.windlass.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.RunningCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class LimitsTest {
+    private static final String GET = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n";
+
+    @Test
+    void aConnectionPastTheLimitIsToldSoWhileEarlierOnesAreServed() throws IOException {
+        Route route = new Route("GET", "/", Access.PUBLIC, new Lane("calls", 8, 0), (_, reply) -> reply.json(Map.of()));
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (HttpServer server = HttpServer.start(
+                address, List.of(), List.of(route), Optional.empty(), Guard.OPEN, (_, _, _) -> {}, 1)) {
+            Caller node = new Caller(server.port());
+            try (Socket first = node.open(GET)) {
+                BufferedReader replies = new BufferedReader(new InputStreamReader(first.getInputStream(), UTF_8));
+                assertThat(replies.readLine()).isEqualTo("HTTP/1.1 200 OK");
+                try (Socket second = node.open(GET);
+                        Socket silent = node.open("")) {
+                    assertThat(new String(second.getInputStream().readAllBytes(), UTF_8))
+                            .startsWith("HTTP/1.1 503")
+                            .contains("Retry-After", "limit of 1 connections");
+                    assertThat(silent.getInputStream().read()).isEqualTo(-1);
+                }
+                first.getOutputStream().write(GET.getBytes(UTF_8));
+                assertThat(replies.lines()
+                                .filter(line -> line.startsWith("HTTP"))
+                                .findFirst())
+                        .contains("HTTP/1.1 200 OK");
+            }
+            RunningCluster.await("the place to be free", () -> node.get("/").status() == 200);
+        }
+    }
+
+    @Test
+    void aLaneTakesASecondsWorthAtOnceAndThenItsRate() {
+        Lane lane = new Lane("calls", 2, 0);
+        long startNanos = System.nanoTime();
+        int admitted = 0;
+        Throwable refusal;
+        while ((refusal = catchThrowable(() -> lane.enter().close())) == null) {
+            admitted++;
+        }
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+
+        assertThat(refusal).hasMessageContaining("200 calls a second");
+        assertThat(admitted).isBetween(200, (int) (200 * (1 + seconds)));
+        RunningCluster.await("room", () -> catchThrowable(() -> lane.enter().close()) == null);
+    }
+}
