@@ -18,20 +18,25 @@ final class Courier {
     /** Up to this size, sending a frame twice now and then costs less than acknowledging every one. */
     private static final long SMALL_FRAME_BYTES = 64 << 10;
 
-    private static final long PROOF_MILLIS = 250;
+    private static final long MIN_PROOF_MILLIS = 250;
+
+    /** Barriers take longer in a large cluster, and repeating every frame would triple their cost. */
+    private static final long PROOF_MILLIS_PER_NODE = 2;
 
     private final NodeContext node;
     private final Scope scope;
     private final Signal sent;
+    private final long proofMillis;
     private final Deque<Unproven> unproven = new ArrayDeque<>();
 
     private record Unproven(int target, Frame frame, long resendAt) {}
 
     /** Frames are sent again until they arrive or {@code scope} is cancelled. */
-    Courier(NodeContext node, Scope scope) {
+    Courier(NodeContext node, int members, Scope scope) {
         this.node = node;
         this.scope = scope;
         this.sent = new Signal(node.fibers());
+        this.proofMillis = Math.max(MIN_PROOF_MILLIS, PROOF_MILLIS_PER_NODE * members);
         scope.spawn(this::resendUnproven);
     }
 
@@ -40,7 +45,7 @@ final class Courier {
         Frame first = frameByIndex.apply(0);
         if (first.isLast() && first.loadBytes() <= SMALL_FRAME_BYTES) {
             node.rpc().tell(target, first);
-            unproven.add(new Unproven(target, first, node.fibers().now() + PROOF_MILLIS));
+            unproven.add(new Unproven(target, first, node.fibers().now() + proofMillis));
             sent.raise();
             return;
         }

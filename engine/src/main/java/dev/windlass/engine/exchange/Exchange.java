@@ -18,13 +18,14 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One member's part in the exchanges of one epoch.
  *
- * <p>In each hop a member sends every target at least one frame, and the last carries its tally. Each member's tally so
- * reaches one member of every column, and the second hop sums each column. A member that has all its last frames
+ * <p>In each hop a member sends every target at least one frame, and the last carries its tally. That is the sum over
+ * the sender's part of the {@link Grid}, so each hop adds up a larger block. A member that has all its last frames
  * therefore has all its messages, knows that every member has ended the superstep, and holds the global tally.
  */
 public final class Exchange implements AutoCloseable {
@@ -40,11 +41,8 @@ public final class Exchange implements AutoCloseable {
     private final Courier courier;
     private final long epoch;
     private final int[] memberNodes;
-    private final int[] memberOfPartition;
     private final int self;
-    private final Grid grid;
-    private final Peers rowPeers;
-    private final Peers columnPeers;
+    private final List<Hop> hops;
     private final long bufferBytes;
     private final Signal arrived;
     private final NavigableMap<Barrier, Round> rounds = new TreeMap<>();
@@ -54,16 +52,18 @@ public final class Exchange implements AutoCloseable {
     /** Frames are sent in {@code scope}, and sent again until they arrive or it is cancelled. */
     public Exchange(NodeContext node, Plan plan, Scope scope) {
         this.node = node;
-        this.courier = new Courier(node, scope);
+        this.courier = new Courier(node, plan.members().size(), scope);
         this.epoch = plan.epoch();
         this.memberNodes = plan.ownerNodes();
-        this.memberOfPartition = Arrays.stream(plan.owners())
+        int[] memberOfPartition = Arrays.stream(plan.owners())
                 .map(owner -> Arrays.binarySearch(memberNodes, owner))
                 .toArray();
         this.self = Arrays.binarySearch(memberNodes, node.id());
-        this.grid = Grid.of(memberNodes.length, plan.grid());
-        this.rowPeers = peers(Grid.Hop.ALONG_ROW);
-        this.columnPeers = peers(Grid.Hop.ALONG_COLUMN);
+        Grid grid = plan.grid() ? Grid.relayed(memberNodes.length) : Grid.direct(memberNodes.length);
+        // A member that owns no partition runs no loop.
+        this.hops = IntStream.range(0, self < 0 ? 0 : grid.hops())
+                .mapToObj(number -> Hop.of(grid, number, self, memberOfPartition))
+                .toList();
         this.bufferBytes = Math.min(node.tuning().bufferBytes(), node.settings().memoryBytes() / HEAP_PER_MAIL_BYTE);
         this.arrived = new Signal(node.fibers());
     }
@@ -81,8 +81,10 @@ public final class Exchange implements AutoCloseable {
     /** Delivers a superstep's mail, waits until every member has done the same, and returns the tally of all. */
     public Tally pass(Barrier barrier, Tally own) {
         Round round = round(barrier);
-        Tally total = hop(barrier, rowPeers, own, round.alongRow);
-        total = hop(barrier, columnPeers, total, round.alongColumn);
+        Tally total = own;
+        for (Hop hop : hops) {
+            total = make(hop, barrier, total, round.arrivals.get(hop.number()));
+        }
         passed = barrier;
         courier.notePassed(barrier);
         // Every member has passed the earlier barriers, so nothing more is sent from their mail.
@@ -98,7 +100,7 @@ public final class Exchange implements AutoCloseable {
             return;
         }
         Round round = round(frame.barrier());
-        Arrivals arrivals = frame.hop() == Grid.Hop.ALONG_ROW ? round.alongRow : round.alongColumn;
+        Arrivals arrivals = round.arrivals.get(frame.hop());
         if (arrivals.nextIndex.getOrDefault(frame.sender(), 0) != frame.index()) {
             return;
         }
@@ -117,7 +119,7 @@ public final class Exchange implements AutoCloseable {
             return "";
         }
         return "waiting for nodes "
-                + Arrays.stream(current.peers().senders())
+                + Arrays.stream(current.hop().senders())
                         .filter(member -> !current.arrivals().tallies.containsKey(member))
                         .mapToObj(member -> memberNodes[member])
                         .toList();
@@ -129,22 +131,21 @@ public final class Exchange implements AutoCloseable {
         rounds.clear();
     }
 
-    private Tally hop(Barrier barrier, Peers peers, Tally own, Arrivals arrivals) {
-        Grid.Hop hop = peers.hop();
+    private Tally make(Hop hop, Barrier barrier, Tally own, Arrivals arrivals) {
         Map<Integer, Deque<Mail.Parcel>> byTarget = new TreeMap<>();
-        for (int target : peers.targets()) {
+        for (int target : hop.targets()) {
             byTarget.put(target, new ArrayDeque<>());
         }
-        for (Mail.Parcel parcel : mail(barrier).takeAll(partition -> nextHolder(hop, partition) != self)) {
-            Objects.requireNonNull(byTarget.get(nextHolder(hop, parcel.partition())))
+        for (Mail.Parcel parcel : mail(barrier).takeAll(partition -> hop.nextHolders()[partition] != self)) {
+            Objects.requireNonNull(byTarget.get(hop.nextHolders()[parcel.partition()]))
                     .add(parcel);
         }
         byTarget.forEach((target, parcels) -> courier.send(memberNodes[target], index -> {
             List<Frame.Load> loads = takeFrameful(parcels);
-            return new Frame(epoch, barrier, hop, self, index, loads, parcels.isEmpty() ? own : null);
+            return new Frame(epoch, barrier, hop.number(), self, index, loads, parcels.isEmpty() ? own : null);
         }));
-        wait = new Wait(peers, arrivals, node.fibers().now());
-        arrived.await(() -> arrivals.tallies.size() == peers.senders().length);
+        wait = new Wait(hop, arrivals, node.fibers().now());
+        arrived.await(() -> arrivals.tallies.size() == hop.senders().length);
         wait = null;
         // In the order of the members, so that all who fold the same floating-point parts round them alike.
         arrivals.tallies.put(self, own);
@@ -165,26 +166,34 @@ public final class Exchange implements AutoCloseable {
         return loads;
     }
 
-    private Peers peers(Grid.Hop hop) {
-        return new Peers(hop, grid.targets(hop, self), grid.senders(hop, self));
-    }
-
-    private int nextHolder(Grid.Hop hop, int partition) {
-        return grid.next(hop, self, memberOfPartition[partition]);
-    }
-
     private Round round(Barrier barrier) {
         return rounds.computeIfAbsent(
                 barrier,
-                _ -> new Round(new Mail(bufferBytes, node.platform().scratch()), new Arrivals(), new Arrivals()));
+                _ -> new Round(
+                        new Mail(bufferBytes, node.platform().scratch()),
+                        hops.stream().map(_ -> new Arrivals()).toList()));
     }
 
-    /** The members that this one sends to, and hears from, in one hop. */
-    private record Peers(Grid.Hop hop, int[] targets, int[] senders) {}
+    /**
+     * This member's part in one hop.
+     *
+     * @param nextHolders for each partition, the member to which its messages go
+     */
+    private record Hop(int number, int[] targets, int[] senders, int[] nextHolders) {
+        static Hop of(Grid grid, int number, int self, int[] memberOfPartition) {
+            return new Hop(
+                    number,
+                    grid.targets(number, self),
+                    grid.senders(number, self),
+                    Arrays.stream(memberOfPartition)
+                            .map(receiver -> grid.next(number, self, receiver))
+                            .toArray());
+        }
+    }
 
-    private record Wait(Peers peers, Arrivals arrivals, long since) {}
+    private record Wait(Hop hop, Arrivals arrivals, long since) {}
 
-    private record Round(Mail mail, Arrivals alongRow, Arrivals alongColumn) {}
+    private record Round(Mail mail, List<Arrivals> arrivals) {}
 
     /** What has come in during one hop, by sender. */
     private static final class Arrivals {

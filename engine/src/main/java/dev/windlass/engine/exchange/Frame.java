@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Frame(
         long epoch,
         Barrier barrier,
-        Grid.Hop hop,
+        int hop,
         int sender,
         int index,
         List<Load> loads,

@@ -3,46 +3,78 @@ package dev.windlass.engine.exchange;
 import java.util.stream.IntStream;
 
 /**
- * The members of a plan, laid out in rows and columns. A message goes along its sender's row and then along its
- * receiver's column, so a node has about 2 * sqrt(n) peers instead of n. Direct exchange is a grid of one row.
+ * The members of a plan, laid out so that each has few peers and yet reaches all others in a few hops.
  *
- * <p>Members are named by their place in the plan. The last row may be short, and then borrows relays from the others.
+ * <p>The members are split into {@code side} nearly equal parts, each of those again, and so on down to single members.
+ * Hop 0 is made inside the smallest blocks, and each later hop between the parts of the next larger ones. In a hop, a
+ * member hears from exactly one member of every other part of its block. Direct exchange is a grid with one hop.
+ *
+ * <p>Members are named by their place in the plan.
  */
-record Grid(int members, int columns) {
-    /** The two legs of a message's way. */
-    enum Hop {
-        ALONG_ROW,
-        ALONG_COLUMN
+record Grid(int members, int side, int hops) {
+    /** A frame costs far more than the few messages that it usually holds, so more hops beat more peers. */
+    private static final int MAX_SIDE = 8;
+
+    static Grid direct(int members) {
+        return new Grid(members, members, 1);
     }
 
-    static Grid of(int members, boolean square) {
-        return new Grid(members, square ? (int) Math.ceil(Math.sqrt(members)) : members);
+    /** Returns the grid with the fewest hops, but at least two, whose side is not too long. */
+    static Grid relayed(int members) {
+        for (int hops = 2; ; hops++) {
+            for (int side = 2; side <= MAX_SIDE; side++) {
+                if (Math.pow(side, hops) >= members) {
+                    return new Grid(members, side, hops);
+                }
+            }
+        }
     }
 
     /** Returns the member that holds a message for {@code receiver} after {@code holder} has made the hop. */
-    int next(Hop hop, int holder, int receiver) {
-        if (hop == Hop.ALONG_COLUMN) {
-            return receiver;
-        }
-        int row = holder / columns;
-        int relay = row * columns + receiver % columns;
-        return relay < members ? relay : holder % columns % row * columns + receiver % columns;
+    int next(int hop, int holder, int receiver) {
+        return hop == hops - 1 ? receiver : block(hop, holder).speakerTo(next(hop + 1, holder, receiver));
     }
 
     /** Returns the other members to which one sends in a hop. */
-    int[] targets(Hop hop, int member) {
-        IntStream all = hop == Hop.ALONG_ROW
-                ? IntStream.range(0, columns).map(column -> next(hop, member, column))
-                : IntStream.iterate(member % columns, other -> other < members, other -> other + columns);
-        return all.filter(other -> other != member).toArray();
+    int[] targets(int hop, int member) {
+        Block part = block(hop - 1, member);
+        return block(hop, member)
+                .members()
+                .filter(other -> other != member && part.speakerTo(other) == member)
+                .toArray();
     }
 
     /** Returns the other members that send to one in a hop. */
-    int[] senders(Hop hop, int member) {
-        return hop == Hop.ALONG_COLUMN
-                ? targets(hop, member)
-                : IntStream.range(0, members)
-                        .filter(other -> other != member && next(hop, other, member) == member)
-                        .toArray();
+    int[] senders(int hop, int member) {
+        return block(hop, member)
+                .members()
+                .filter(other -> other != member && block(hop - 1, other).speakerTo(member) == other)
+                .toArray();
+    }
+
+    /** Returns the block inside which a member makes a hop. Before hop 0 it is alone. */
+    private Block block(int hop, int member) {
+        Block block = new Block(0, members);
+        for (int outer = hops - 1; outer > hop; outer--) {
+            block = block.partOf(member, side);
+        }
+        return block;
+    }
+
+    private record Block(int first, int size) {
+        IntStream members() {
+            return IntStream.range(first, first + size);
+        }
+
+        Block partOf(int member, int parts) {
+            int part = (member - first) * parts / size;
+            int start = Math.ceilDiv(part * size, parts);
+            return new Block(first + start, Math.ceilDiv((part + 1) * size, parts) - start);
+        }
+
+        /** Returns the member of this block through which all of its messages for a listener go. */
+        int speakerTo(int listener) {
+            return first + Math.floorMod(listener - first, size);
+        }
     }
 }
