@@ -6,11 +6,14 @@ package dev.windlass.engine;
  * @param bufferBytes how much of one superstep's messages a node keeps in memory, if its heap allows
  * @param cutEverySupersteps saves a loop this often, besides whenever it has run for some seconds
  * @param segmentBytes the size at which a journal moves on to a new ledger
- * @param gridFromNodes from this many nodes on, messages travel by row and column instead of directly
+ * @param gridFromNodes from this many nodes on, messages travel through a grid of relays instead of directly
  * @param passRecordsPerNode an early pass of fewer records than these costs more in barriers than it saves
  */
 public record Tuning(
         long bufferBytes, int cutEverySupersteps, long segmentBytes, int gridFromNodes, long passRecordsPerNode) {
+    /** From this many nodes on, the voters own no partitions and are given no new copies. */
+    public static final int SPARE_VOTERS_FROM_NODES = 40;
+
     public static Tuning defaults() {
         return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000);
     }

@@ -1,5 +1,7 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Tuning;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Plan;
 import java.util.ArrayDeque;
@@ -16,9 +18,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads the partitions evenly over a new set of members, and moves as few as it can. */
+/**
+ * Spreads the partitions evenly over a new set of members, and moves as few as it can.
+ *
+ * <p>In a large cluster the voters get none. With their own work on top they would be last at every barrier, and the
+ * death of one would cost an election and then a restore.
+ */
 final class Assignment {
     private static final int NOBODY = -1;
+
+    /** Voters that have been spared stay so while the cluster is a few nodes short. */
+    private static final int MISSING_NODES_BORNE = 10;
 
     private Assignment() {}
 
@@ -26,7 +36,7 @@ final class Assignment {
     static Plan next(Plan old, List<Plan.Member> members, boolean grid, long base, Attachment.@Nullable Cut resume) {
         int partitions = old.shape().partitions();
         Map<Integer, Deque<Integer>> held = new TreeMap<>();
-        members.forEach(member -> held.put(member.node(), new ArrayDeque<>()));
+        workers(old, members).forEach(node -> held.put(node, new ArrayDeque<>()));
         Set<Integer> survivors = old.members().stream()
                 .filter(new HashSet<>(members)::contains)
                 .map(Plan.Member::node)
@@ -55,5 +65,12 @@ final class Assignment {
                         keeper.applyAsInt(partition) == owners[partition] ? old.ownedSince()[partition] : epoch)
                 .toArray();
         return new Plan(epoch, old.shape(), members, owners, ownedSince, grid, base, resume);
+    }
+
+    private static IntStream workers(Plan old, List<Plan.Member> members) {
+        int voters = EngineSettings.voters(Tuning.SPARE_VOTERS_FROM_NODES);
+        boolean wereSpared = old.epoch() > 0 && old.ownerNodes()[0] >= voters;
+        boolean spare = members.size() >= Tuning.SPARE_VOTERS_FROM_NODES - (wereSpared ? MISSING_NODES_BORNE : 0);
+        return members.stream().mapToInt(Plan.Member::node).filter(node -> !spare || node >= voters);
     }
 }

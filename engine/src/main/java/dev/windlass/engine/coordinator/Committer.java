@@ -116,8 +116,7 @@ final class Committer {
                 .map(report -> report.loop().finished())
                 .filter(result -> result != null && result.batch() == done.number())
                 .toList();
-        // With fewer partitions than members, only as many members run the batch.
-        if (finished.size() < Math.min(reports.size(), control.plan().shape().partitions())) {
+        if (finished.size() < control.plan().ownerNodes().length) {
             return control;
         }
         batch = null;

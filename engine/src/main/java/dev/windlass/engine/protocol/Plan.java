@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param members the processes that work, in the order of their nodes
  * @param owners each partition's node
  * @param ownedSince for each partition, the epoch since which its process has owned it without a break
- * @param grid whether messages travel by row and column, and not directly
+ * @param grid whether messages travel through a grid of relays, and not directly
  * @param base the last window published before this plan; changes of later ones are dropped
  * @param resume the cut from which a window that was under way goes on, if any
  */
@@ -34,7 +34,7 @@ public record Plan(
         return new Plan(0, shape, List.of(), new int[0], new long[0], false, CarriedState.NO_WINDOW, null);
     }
 
-    /** Returns the members that run loops, in order. With fewer partitions than members, some have none to run. */
+    /** Returns the members that run loops, in order. The others own no partition. */
     public int[] ownerNodes() {
         return Arrays.stream(owners).distinct().sorted().toArray();
     }

@@ -50,10 +50,9 @@ final class Cutter {
         this.window = window;
         this.loop = loop;
         this.logs = logs;
-        this.dueAt = node.fibers().now() + intervalAfter(MILLIS_PER_PARTITION * plan.owners().length);
     }
 
-    /** Restores the loop from the plan's cut, if that is of this window. */
+    /** Restores the loop from the plan's cut, if that is of this window, and starts the time to the next. */
     void resume() {
         Attachment.Cut cut = plan.resume();
         if (cut != null && cut.window() == window) {
@@ -63,8 +62,8 @@ final class Cutter {
                             entry -> entry.getValue().readCut(cut, part -> loop.restore(entry.getKey(), part)));
             lineage.add(cut);
             lastCutBarriers = cut.barriers();
-            dueAt = node.fibers().now() + intervalAfter(MILLIS_PER_PARTITION * plan.owners().length);
         }
+        dueAt = node.fibers().now() + intervalAfter(MILLIS_PER_PARTITION * plan.owners().length);
     }
 
     /** Tells whether this member asks for a cut at the coming barrier. */

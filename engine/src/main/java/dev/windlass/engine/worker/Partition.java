@@ -31,7 +31,7 @@ final class Partition {
     /** As many partitions as a few nodes own are opened at once. More take turns, or they would swamp the voters. */
     private static final int OPENED_AT_ONCE = 128;
 
-    private static final long OPENING_MILLIS = 10;
+    private static final long OPENING_MILLIS = 15;
 
     private final NodeContext node;
     private final Shared shared;

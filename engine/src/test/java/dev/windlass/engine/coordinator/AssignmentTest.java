@@ -46,6 +46,17 @@ class AssignmentTest {
         assertThat(after.ownedSince()).containsOnly(2);
     }
 
+    @Test
+    void theVotersOfALargeClusterOwnNothingEvenWhenItIsSomeNodesShort() {
+        Plan all = Assignment.next(NONE, members(IntStream.range(0, 40).toArray()), true, -1, null);
+        Plan some = Assignment.next(all, members(IntStream.range(1, 31).toArray()), true, -1, null);
+        Plan few = Assignment.next(some, members(IntStream.range(0, 20).toArray()), true, -1, null);
+
+        assertThat(all.ownerNodes()).isEqualTo(IntStream.range(5, 40).toArray());
+        assertThat(some.ownerNodes()).isEqualTo(IntStream.range(5, 31).toArray());
+        assertThat(loads(few).values()).hasSize(20).containsOnly(2L);
+    }
+
     private static List<Plan.Member> members(int... nodes) {
         return Arrays.stream(nodes).mapToObj(node -> new Plan.Member(node, 1)).toList();
     }
