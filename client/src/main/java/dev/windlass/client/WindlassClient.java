@@ -72,6 +72,11 @@ public final class WindlassClient implements AutoCloseable {
         return new LinkWriter(this::send, onRejection);
     }
 
+    /** Returns the calls that add, retire, replace and restart nodes. */
+    public NodeChanges nodes() {
+        return new NodeChanges(transport);
+    }
+
     /** Returns the calls that feed, read and cancel any job. */
     public JobClient job() {
         return new JobClient(transport);

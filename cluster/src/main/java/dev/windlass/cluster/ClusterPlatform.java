@@ -3,13 +3,17 @@ package dev.windlass.cluster;
 import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.cluster.disk.MappedScratch;
 import dev.windlass.cluster.ledgers.BookKeeperLedgers;
+import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.cluster.metadata.Voter;
 import dev.windlass.cluster.metadata.ZooKeeperMetadata;
 import dev.windlass.cluster.metadata.ZooKeeperTls;
 import dev.windlass.cluster.network.NettyNetwork;
+import dev.windlass.cluster.resize.ListFollower;
+import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.platform.ThreadScheduler;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.slf4j.Logger;
@@ -21,21 +25,35 @@ public final class ClusterPlatform implements AutoCloseable {
 
     private final Deque<AutoCloseable> started = new ConcurrentLinkedDeque<>();
     private final Platform platform;
+    private final NodeRegister register;
 
-    private ClusterPlatform(NodeConfig config) throws IOException, InterruptedException {
+    /** A last check of a node against its cluster, which throws if the node must not take part. */
+    @FunctionalInterface
+    public interface EntryCheck {
+        void against(Metadata metadata) throws InterruptedException;
+    }
+
+    private ClusterPlatform(NodeConfig config, EntryCheck check) throws IOException, InterruptedException {
         config.tls().ifPresent(ZooKeeperTls::applyToProcess);
+        KnownNodes known = config.known();
         try {
-            own(DataDirectory.open(config));
-            MappedScratch scratch = new MappedScratch(config.dataDir().resolve("scratch"));
-            NettyNetwork network = own(NettyNetwork.start(config));
-            if (config.isVoter()) {
-                own(Voter.start(config));
+            DataDirectory directory = own(DataDirectory.open(config));
+            if (Files.exists(BookKeeperLedgers.directoryOf(config))) {
+                known.noteServed();
             }
+            MappedScratch scratch = new MappedScratch(config.dataDir().resolve("scratch"));
             ZooKeeperMetadata metadata = own(new ZooKeeperMetadata(config));
+            this.register = new NodeRegister(known, metadata.client());
+            ListFollower follower = own(ListFollower.start(config, directory, register));
+            NettyNetwork network = own(NettyNetwork.start(config));
+            own(Voter.start(config));
             metadata.awaitQuorum();
+            follower.catchUp();
+            check.against(metadata);
+            known.awaitListed();
             BookKeeperLedgers ledgers = own(BookKeeperLedgers.start(config));
             ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
-            this.platform = new Platform(scheduler, network, ledgers, metadata, scratch);
+            this.platform = new Platform(scheduler, network, ledgers, metadata, scratch, known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;
@@ -43,16 +61,20 @@ public final class ClusterPlatform implements AutoCloseable {
     }
 
     /**
-     * Blocks until the voters have a quorum and this node's bookie is up, and logs what it is waiting for.
+     * Blocks until the voters have a quorum, this node is in the list and its bookie is up. It logs what it waits for.
      *
      * @throws IOException with a message for the operator, such as that the data directory belongs to another node
      */
-    public static ClusterPlatform start(NodeConfig config) throws IOException, InterruptedException {
-        return new ClusterPlatform(config);
+    public static ClusterPlatform start(NodeConfig config, EntryCheck check) throws IOException, InterruptedException {
+        return new ClusterPlatform(config, check);
     }
 
     public Platform platform() {
         return platform;
+    }
+
+    public NodeRegister nodeRegister() {
+        return register;
     }
 
     /** Stops the parts in the opposite order to their start. Nothing that was confirmed depends on this. */

@@ -8,7 +8,7 @@ public final class Greeting {
     public static final int BYTES = 28;
 
     private static final int MAGIC = 0x574e_444c;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private Greeting() {}
 
@@ -17,7 +17,7 @@ public final class Greeting {
         return ByteBuffer.allocate(BYTES)
                 .putInt(MAGIC)
                 .putInt(VERSION)
-                .putLong(identity(config))
+                .putLong(config.known().list().cluster())
                 .putInt(port.offset())
                 .putInt(receiver)
                 .putInt(config.id())
@@ -26,22 +26,23 @@ public final class Greeting {
 
     /** Checks a greeting that arrived on one of this node's ports, and returns its sender. */
     public static int check(ByteBuffer greeting, NodeConfig config, Port port) throws ProtocolException {
-        require(greeting.getInt() == MAGIC, "it is not a Windlass node");
-        int version = greeting.getInt();
-        require(version == VERSION, "it speaks protocol version " + version + ", and this node version " + VERSION);
-        require(greeting.getLong() == identity(config), "it was started with another list of nodes");
-        require(greeting.getInt() == port.offset(), "it meant to reach another port");
-        int receiver = greeting.getInt();
-        require(receiver == config.id(), "it meant to reach node " + receiver + ", and this is node " + config.id());
+        NodeList list = config.known().list();
+        require(checkAnyCluster(greeting, config, port) == list.cluster(), "it was started with another list of nodes");
         int sender = greeting.getInt();
-        require(sender >= 0 && sender < config.nodes().size(), "it claims to be node " + sender);
+        require(sender >= 0 && sender < NodeList.MAX_NODES, "it claims to be node " + sender);
         return sender;
     }
 
-    /** The voters' addresses name a cluster: no two clusters can have the same ones at the same time. */
-    private static long identity(NodeConfig config) {
-        return ((long) config.zooKeeperConnectString().hashCode() << Integer.SIZE)
-                | config.nodes().size();
+    /** Checks a greeting up to its sender, who may not know its cluster yet, and returns the cluster that it names. */
+    public static long checkAnyCluster(ByteBuffer greeting, NodeConfig config, Port port) throws ProtocolException {
+        require(greeting.getInt() == MAGIC, "it is not a Windlass node");
+        int version = greeting.getInt();
+        require(version == VERSION, "it speaks protocol version " + version + ", and this node version " + VERSION);
+        long cluster = greeting.getLong();
+        require(greeting.getInt() == port.offset(), "it meant to reach another port");
+        int receiver = greeting.getInt();
+        require(receiver == config.id(), "it meant to reach node " + receiver + ", and this is node " + config.id());
+        return cluster;
     }
 
     private static void require(boolean condition, String reason) throws ProtocolException {

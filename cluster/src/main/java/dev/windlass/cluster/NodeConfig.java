@@ -6,30 +6,30 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Where one node and its peers are.
  *
- * @param id this node's index in {@code nodes}
- * @param nodes every node of the cluster, in the same order on all of them
+ * @param id this node's place in the list of nodes
+ * @param known the list of nodes, which may change while the node runs
  * @param dataDir holds all that this node stores
  * @param bindAddress the local address on which this node listens
  * @param tls what this node shows to its peers and asks of them, unless they trust the network
  */
-public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String bindAddress, Optional<NodeTls> tls) {
+public record NodeConfig(int id, KnownNodes known, Path dataDir, String bindAddress, Optional<NodeTls> tls) {
     private static final String LOOPBACK = "127.0.0.1";
+    private static final int NODES_AT_FULL_PACE = 100;
 
-    public NodeConfig {
-        nodes = List.copyOf(nodes);
-        if (id < 0 || id >= nodes.size()) {
+    /** {@code nodes} has this node at the index {@code id}. It counts until the cluster has agreed on another list. */
+    public NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String bindAddress, Optional<NodeTls> tls) {
+        this(id, new KnownNodes(id, NodeList.first(nodes)), dataDir, bindAddress, tls);
+        if (id < 0 || self().equals(NodeAddress.NONE)) {
             throw new IllegalArgumentException("There is no node " + id + " in a cluster of " + nodes.size());
         }
-        requireSeparatePorts(nodes);
     }
 
     /** Describes a node without TLS. */
@@ -46,16 +46,33 @@ public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String b
     }
 
     public NodeAddress self() {
-        return nodes.get(id);
+        return known.configured().addressOf(id);
     }
 
-    /** Returns the nodes that run a ZooKeeper server. Their indexes are their node ids. */
+    /** Returns every node's address, by id, as of now. */
+    public List<NodeAddress> nodes() {
+        return known.list().addresses();
+    }
+
+    /** Returns the nodes that run a ZooKeeper server now. Their indexes are their node ids. */
     public List<NodeAddress> voters() {
-        return nodes.subList(0, EngineSettings.voters(nodes.size()));
+        return known.list().electorate().voters();
     }
 
+    /** Returns the voters, if this process is one of them. */
+    public Optional<Electorate> ownElectorate() {
+        NodeList list = known.settledList();
+        return isVoter() && known.isListed(list) ? Optional.of(list.electorate()) : Optional.empty();
+    }
+
+    /** Tells whether this node votes, or will once it has joined. */
     public boolean isVoter() {
-        return id < voters().size();
+        return id < EngineSettings.MAX_VOTERS;
+    }
+
+    /** Stretches the interval of a chore that asks the voters, so that their idle load stops growing at 100 nodes. */
+    public Duration spaced(Duration inSmallCluster) {
+        return inSmallCluster.multipliedBy(Math.max(1, known.lineup().count() / NODES_AT_FULL_PACE));
     }
 
     public InetSocketAddress listenAddress(Port port) {
@@ -88,22 +105,6 @@ public record NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String b
     }
 
     public String zooKeeperConnectString() {
-        return voters().stream()
-                .map(voter -> voter.hostAndPort(Port.ZOOKEEPER_CLIENT))
-                .collect(Collectors.joining(","));
-    }
-
-    private static void requireSeparatePorts(List<NodeAddress> nodes) {
-        List<NodeAddress> sorted = nodes.stream()
-                .sorted(Comparator.comparing(NodeAddress::host).thenComparingInt(NodeAddress::basePort))
-                .toList();
-        for (int i = 1; i < sorted.size(); i++) {
-            NodeAddress first = sorted.get(i - 1);
-            NodeAddress second = sorted.get(i);
-            if (first.host().equals(second.host()) && second.basePort() - first.basePort() < Port.PER_NODE) {
-                throw new IllegalArgumentException("The nodes at %s and %s overlap: each takes %d ports"
-                        .formatted(first.hostAndPort(Port.HTTP), second.hostAndPort(Port.HTTP), Port.PER_NODE));
-            }
-        }
+        return NodeAddress.join(voters(), Port.ZOOKEEPER_CLIENT);
     }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * How a cluster is doing.
  *
  * @param ready whether input is being accepted
- * @param fullyReplicated whether every node is up and checked and every copy is in place
+ * @param fullyReplicated whether every node is up and checked, every copy is in place, and no node is to come or go
  * @param published the latest published window; null if there is none, or if this node cannot be sure which it is
  * @param firstOpenWindow the earliest window that still takes input; null if this node cannot be sure
  * @param epoch counts the times that partitions have been assigned
@@ -36,6 +36,8 @@ public record ClusterStatus(
         RECOVERING,
         /** Alive, but given no work, because it keeps failing or cannot reach other nodes. */
         EXCLUDED,
+        /** Handing over its partitions and copies, to leave for good. */
+        RETIRING,
         DOWN,
         /** The node that was asked cannot reach the coordinator. */
         UNKNOWN

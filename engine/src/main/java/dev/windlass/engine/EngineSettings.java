@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * What an operator chooses. All nodes of a cluster have the same settings, apart from {@code memoryBytes}.
  *
- * @param nodes how many nodes there are, numbered from 0
+ * @param nodes how many nodes the cluster was created with; the platform knows which it has now
  * @param partitions fixed when the cluster is created
  * @param window fixed when the cluster is created
  * @param grace how long after its end a window stays open on the wall clock

@@ -154,8 +154,8 @@ public final class Node implements Engine {
     }
 
     private ClusterStatus statusWithoutCoordinator(String cause) {
-        List<ClusterStatus.NodeStatus> nodes = IntStream.range(
-                        0, context.settings().nodes())
+        List<ClusterStatus.NodeStatus> nodes = context.lineup()
+                .nodes()
                 .mapToObj(node -> new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.UNKNOWN, 0, ""))
                 .toList();
         Progress progress = context.view().progress();

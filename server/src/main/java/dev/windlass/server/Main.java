@@ -15,11 +15,13 @@ import dev.windlass.server.remote.IngestCommand;
 import dev.windlass.server.remote.JobCommands;
 import dev.windlass.server.remote.KafkaCommand;
 import dev.windlass.server.remote.ListCommands;
+import dev.windlass.server.remote.NodesCommands;
 import dev.windlass.server.remote.ReadCommands;
 import dev.windlass.server.remote.StatusCommand;
 import dev.windlass.server.remote.TokenCommands;
 import dev.windlass.server.run.RunCommand;
 import dev.windlass.server.security.CredentialsCommand;
+import dev.windlass.server.text.Addresses;
 import dev.windlass.server.text.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,6 +56,7 @@ import picocli.CommandLine.TypeConversionException;
             IngestCommand.class,
             KafkaCommand.class,
             StatusCommand.class,
+            NodesCommands.class,
             ReadCommands.Summary.class,
             ReadCommands.Account.class,
             ReadCommands.Members.class,
@@ -95,7 +98,7 @@ public final class Main {
         return new CommandLine(new Main())
                 .registerConverter(Duration.class, converter(Durations::parse))
                 .registerConverter(ComponentsJob.class, converter(ComponentsJob::named))
-                .registerConverter(NodeAddress.class, converter(NodeCommand::parseAddress))
+                .registerConverter(NodeAddress.class, converter(Addresses::parseOrNone))
                 .registerConverter(Retention.class, converter(Retention::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

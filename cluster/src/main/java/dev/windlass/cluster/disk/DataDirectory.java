@@ -1,6 +1,7 @@
 package dev.windlass.cluster.disk;
 
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,6 +9,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,15 +17,22 @@ import java.util.regex.Pattern;
  * One process's hold on a node's data directory.
  *
  * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-1.node-2-of-5}.
- * Having no contents, it cannot be damaged into a claim that would keep a node from starting.
+ * Having no contents, it cannot be damaged into a claim that would keep a node from starting. Once the cluster's
+ * nodes have been changed it is {@code windlass-format-2.node-2}, which releases that would ignore the change refuse.
  */
 public final class DataDirectory implements Closeable {
-    private static final int FORMAT = 1;
+    private static final int FIRST_LIST_FORMAT = 1;
+    private static final int AGREED_LIST_FORMAT = 2;
     private static final Pattern MARKER = Pattern.compile("windlass-format-(\\d{1,9})\\.(.+)");
 
     private final FileChannel lock;
 
-    private DataDirectory(FileChannel lock) {
+    private final NodeConfig config;
+    private Path marker;
+
+    private DataDirectory(FileChannel lock, NodeConfig config, Path marker) {
+        this.config = config;
+        this.marker = marker;
         this.lock = lock;
     }
 
@@ -40,12 +49,24 @@ public final class DataDirectory implements Closeable {
             if (!tryLock(lock)) {
                 throw new IOException("The data directory " + directory + " is in use by a running node");
             }
-            claim(directory, "node-" + config.id() + "-of-" + config.nodes().size());
-            return new DataDirectory(lock);
+            return new DataDirectory(lock, config, claim(config));
         } catch (IOException e) {
             lock.close();
             throw e;
         }
+    }
+
+    public Optional<NodeList> nodeList() throws IOException {
+        return new NodeListFile(config.dataDir()).read();
+    }
+
+    public void saveNodeList(NodeList list) throws IOException {
+        Path wanted = markerOf(config, AGREED_LIST_FORMAT);
+        if (!marker.equals(wanted)) {
+            DurableFiles.rename(marker, wanted);
+            marker = wanted;
+        }
+        new NodeListFile(config.dataDir()).write(list);
     }
 
     @Override
@@ -61,23 +82,39 @@ public final class DataDirectory implements Closeable {
         }
     }
 
-    private static void claim(Path directory, String owner) throws IOException {
+    private static Path claim(NodeConfig config) throws IOException {
+        Path directory = config.dataDir();
         for (Path entry : DurableFiles.list(directory)) {
             Matcher marker = MARKER.matcher(entry.getFileName().toString());
             if (!marker.matches()) {
                 continue;
             }
-            if (Integer.parseInt(marker.group(1)) != FORMAT) {
-                throw new IOException("The data directory %s has format %s, and this release reads only format %d"
-                        .formatted(directory, marker.group(1), FORMAT));
+            int format = Integer.parseInt(marker.group(1));
+            if (format != FIRST_LIST_FORMAT && format != AGREED_LIST_FORMAT) {
+                throw new IOException(
+                        "The data directory %s has format %d, and this release reads only formats %d and %d"
+                                .formatted(directory, format, FIRST_LIST_FORMAT, AGREED_LIST_FORMAT));
             }
+            String owner = ownerOf(config, format);
             if (!marker.group(2).equals(owner)) {
                 throw new IOException("The data directory %s belongs to %s, but this is %s"
                         .formatted(directory, marker.group(2).replace('-', ' '), owner.replace('-', ' ')));
             }
-            return;
+            return entry;
         }
-        Files.createFile(directory.resolve("windlass-format-" + FORMAT + "." + owner));
+        Path created = Files.createFile(markerOf(config, FIRST_LIST_FORMAT));
         DurableFiles.sync(directory);
+        return created;
+    }
+
+    private static Path markerOf(NodeConfig config, int format) {
+        return config.dataDir().resolve("windlass-format-" + format + "." + ownerOf(config, format));
+    }
+
+    private static String ownerOf(NodeConfig config, int format) {
+        return "node-" + config.id()
+                + (format == FIRST_LIST_FORMAT
+                        ? "-of-" + config.known().configured().size()
+                        : "");
     }
 }

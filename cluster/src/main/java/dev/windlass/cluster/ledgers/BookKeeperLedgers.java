@@ -3,6 +3,7 @@ package dev.windlass.cluster.ledgers;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.engine.platform.Ledgers;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,13 +30,17 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
         return start(config, GIVE_UP_ON_NODE_AFTER, DiskSpace.of(config.dataDir()));
     }
 
+    public static Path directoryOf(NodeConfig config) {
+        return config.dataDir().resolve("ledgers");
+    }
+
     static BookKeeperLedgers start(NodeConfig config, Duration giveUpOnNodeAfter, DiskSpace space)
             throws IOException, InterruptedException {
         Peers peers = new Peers(config, giveUpOnNodeAfter, System::nanoTime);
         Catalog catalog = new Catalog(config);
         LedgerClient client = null;
         try {
-            StoreDirectory directory = new StoreDirectory(config.dataDir().resolve("ledgers"), catalog.join());
+            StoreDirectory directory = new StoreDirectory(directoryOf(config), catalog.join());
             client = new LedgerClient(peers, catalog);
             BookieSupervisor supervisor = new BookieSupervisor(peers, catalog, client, directory, space);
             supervisor.start();
@@ -71,7 +76,8 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
 
     @Override
     public Copies copies() {
-        return supervisor.copies();
+        // A node that is about to end must not let the cluster pass for fully replicated.
+        return peers.config().known().departure().isDone() ? Copies.REPAIRING : supervisor.copies();
     }
 
     @Override

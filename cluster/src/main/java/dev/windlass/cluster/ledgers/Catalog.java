@@ -2,7 +2,10 @@ package dev.windlass.cluster.ledgers;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.metadata.ZooKeeperClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.LongVersion;
@@ -25,6 +29,7 @@ import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where each ledger's copies are, in ZooKeeper, with an index for each node so that none has to read it all.
@@ -32,6 +37,7 @@ import org.apache.zookeeper.data.Stat;
  * <pre>
  * /ledgers                      the format and the cluster's random name
  * /ledgers/records/ID           see {@link LedgerRecords}
+ * /ledgers/nodes                see {@link NodeRegister}
  * /ledgers/nodes/N/ID           node N has, or once had, a copy of the ledger
  * /ledgers/nodes/N/ID.VERSION   asks node N to check its copy
  * </pre>
@@ -41,11 +47,11 @@ import org.apache.zookeeper.data.Stat;
 final class Catalog implements AutoCloseable {
     private static final String ROOT = "/ledgers";
     private static final String RECORDS = ROOT + "/records";
-    private static final String NODES = ROOT + "/nodes";
+    static final String NODES = ROOT + "/nodes";
     private static final String FORMAT = "1 ";
     private static final int ANY_VERSION = -1;
 
-    private final int nodes;
+    private final KnownNodes known;
     private final CatalogSession session;
 
     /** One node's index. It is unchanged for as long as {@code version} is. */
@@ -56,8 +62,8 @@ final class Catalog implements AutoCloseable {
     record CheckRequest(long ledgerId, String path) {}
 
     Catalog(NodeConfig config) {
-        nodes = config.nodes().size();
-        session = new CatalogSession(config);
+        known = config.known();
+        session = new CatalogSession(new ZooKeeperClient(config));
     }
 
     /** Sets the catalog up unless another node has, and returns the cluster's name. It waits for ZooKeeper. */
@@ -77,7 +83,7 @@ final class Catalog implements AutoCloseable {
             List<Op> changes = new ArrayList<>(List.of(createOp(path, record)));
             changes.addAll(indexNewHolders(metadata, annotated));
             try {
-                zooKeeper.multi(changes);
+                commit(zooKeeper, metadata, null, changes);
             } catch (KeeperException.NodeExistsException _) {
                 boolean madeByEarlierAttempt = Arrays.equals(record, zooKeeper.getData(path, false, null));
                 if (!madeByEarlierAttempt) {
@@ -105,7 +111,7 @@ final class Catalog implements AutoCloseable {
                     LedgerRecords.endsRecovery(metadata) ? LedgerRecords.lastNodes(metadata) : check;
             asked.forEach(node -> changes.add(createOp(indexPath(node, ledgerId) + "." + version, new byte[0])));
             try {
-                zooKeeper.multi(changes);
+                commit(zooKeeper, metadata, current, changes);
             } catch (KeeperException.BadVersionException _) {
                 throw new BKException.BKMetadataVersionException();
             } catch (KeeperException.NoNodeException _) {
@@ -137,11 +143,11 @@ final class Catalog implements AutoCloseable {
         });
     }
 
-    /** Returns a node's index, which may be a little stale. It costs one small read while {@code known} is current. */
-    CompletableFuture<Index> index(int node, Index known) {
+    /** Returns a node's index, which may be a little stale. It costs one small read while {@code last} is current. */
+    CompletableFuture<Index> index(int node, Index last) {
         return session.call(zooKeeper -> {
             Stat stat = zooKeeper.exists(indexPath(node), false);
-            return stat != null && stat.getPzxid() == known.version() ? known : list(zooKeeper, node);
+            return stat != null && stat.getPzxid() == last.version() ? last : list(zooKeeper, node);
         });
     }
 
@@ -185,14 +191,49 @@ final class Catalog implements AutoCloseable {
         session.close();
     }
 
+    /**
+     * Stores a record, but only while this node's list of nodes is the latest. So no copy is ever sent to a machine that
+     * has been replaced, and a ledger that has no copy on a retiring node never gets one.
+     *
+     * @param current the version of the record that is replaced, unless it is new
+     */
+    private void commit(ZooKeeper zooKeeper, LedgerMetadata metadata, @Nullable Version current, List<Op> changes)
+            throws KeeperException, InterruptedException, IOException, BKException {
+        while (true) {
+            NodeList list = known.settledList();
+            Set<Integer> barred = LedgerRecords.nodes(metadata);
+            barred.removeIf(node -> list.is(node, NodeList.State.MEMBER));
+            if (!barred.isEmpty() && current != null) {
+                Versioned<LedgerMetadata> stored = read(zooKeeper, metadata.getLedgerId());
+                if (numberOf(stored.getVersion()) != numberOf(current)) {
+                    throw new BKException.BKMetadataVersionException();
+                }
+                barred.removeAll(LedgerRecords.nodes(stored.getValue()));
+            }
+            if (!barred.isEmpty()) {
+                throw new BKException.BKNotEnoughBookiesException();
+            }
+            try {
+                zooKeeper.multi(Stream.concat(Stream.of(Op.check(NODES, list.version())), changes.stream())
+                        .toList());
+                return;
+            } catch (KeeperException.BadVersionException e) {
+                NodeRegister.refresh(zooKeeper, known);
+                if (known.list().version() == list.version()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     private String readOrCreateRoot(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         if (zooKeeper.exists(ROOT, false) == null) {
             List<Op> layout = new ArrayList<>();
             layout.add(createOp(ROOT, (FORMAT + UUID.randomUUID()).getBytes(US_ASCII)));
             layout.add(createOp(RECORDS, new byte[0]));
             layout.add(createOp(NODES, new byte[0]));
-            for (int node = 0; node < nodes; node++) {
-                layout.add(createOp(indexPath(node), new byte[0]));
+            for (int node = 0; node < known.list().size(); node++) {
+                layout.add(createIndex(node));
             }
             try {
                 zooKeeper.multi(layout);
@@ -221,7 +262,7 @@ final class Catalog implements AutoCloseable {
         return new Versioned<>(LedgerRecords.decode(ledgerId, record), new LongVersion(stat.getVersion()));
     }
 
-    private static Index list(ZooKeeper zooKeeper, int node) throws KeeperException, InterruptedException {
+    static Index list(ZooKeeper zooKeeper, int node) throws KeeperException, InterruptedException {
         Stat stat = new Stat();
         Set<Long> ledgers = new HashSet<>();
         List<CheckRequest> requests = new ArrayList<>();
@@ -237,8 +278,8 @@ final class Catalog implements AutoCloseable {
     }
 
     /** A leader that has been deposed still answers {@code sync}, so what must not be stale follows a transaction. */
-    private static void awaitQuorum(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
-        zooKeeper.multi(List.of(Op.check(ROOT, ANY_VERSION)));
+    static void awaitQuorum(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        zooKeeper.multi(List.of(Op.check("/", ANY_VERSION)));
     }
 
     private static List<Op> indexNewHolders(LedgerMetadata before, LedgerMetadata annotated) {
@@ -249,6 +290,10 @@ final class Catalog implements AutoCloseable {
                 .toList();
     }
 
+    static Op createIndex(int node) {
+        return createOp(indexPath(node), new byte[0]);
+    }
+
     private static Op createOp(String path, byte[] data) {
         return Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
     }
@@ -257,7 +302,7 @@ final class Catalog implements AutoCloseable {
         return Math.toIntExact(((LongVersion) version).getLongVersion());
     }
 
-    private static String recordPath(long ledgerId) {
+    static String recordPath(long ledgerId) {
         return RECORDS + "/" + ledgerId;
     }
 

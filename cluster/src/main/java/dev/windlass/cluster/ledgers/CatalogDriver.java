@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.conf.ClientConfiguration;
@@ -33,7 +32,7 @@ import org.apache.bookkeeper.versioning.LongVersion;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
- * Plugs the {@link Catalog} and the fixed list of nodes into BookKeeper's client, which creates it by reflection.
+ * Plugs the {@link Catalog} and the list of nodes into BookKeeper's client, which creates it by reflection.
  * Bookies do not register, so nothing here depends on a ZooKeeper session, and no node watches another.
  */
 final class CatalogDriver implements MetadataClientDriver {
@@ -56,7 +55,7 @@ final class CatalogDriver implements MetadataClientDriver {
 
     @Override
     public RegistrationClient getRegistrationClient() {
-        return new FixedBookies(ClientSettings.attached(settings, Peers.class).config());
+        return new ListedBookies(ClientSettings.attached(settings, Peers.class).config());
     }
 
     @Override
@@ -75,10 +74,13 @@ final class CatalogDriver implements MetadataClientDriver {
     @Override
     public void close() {}
 
-    private record FixedBookies(NodeConfig config) implements RegistrationClient {
+    private record ListedBookies(NodeConfig config) implements RegistrationClient {
         @Override
         public CompletableFuture<Versioned<BookieServiceInfo>> getBookieServiceInfo(BookieId bookie) {
-            NodeAddress node = config.nodes().get(Peers.nodeOf(bookie));
+            NodeAddress node = config.known().list().addressOf(Peers.nodeOf(bookie));
+            if (node.equals(NodeAddress.NONE)) {
+                return CompletableFuture.failedFuture(new BKException.BKBookieHandleNotAvailableException());
+            }
             BookieServiceInfo.Endpoint endpoint = new BookieServiceInfo.Endpoint(
                     "bookie", node.port(Port.BOOKIE), node.host(), "bookie-rpc", List.of(), List.of());
             return unchanging(new BookieServiceInfo(Map.of(), List.of(endpoint)));
@@ -86,9 +88,8 @@ final class CatalogDriver implements MetadataClientDriver {
 
         @Override
         public CompletableFuture<Versioned<Set<BookieId>>> getAllBookies() {
-            return unchanging(IntStream.range(0, config.nodes().size())
-                    .mapToObj(Peers::bookieOf)
-                    .collect(Collectors.toSet()));
+            return unchanging(
+                    config.known().lineup().nodes().mapToObj(Peers::bookieOf).collect(Collectors.toSet()));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package dev.windlass.cluster.ledgers;
 
-import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,8 +25,8 @@ final class CatalogSession implements AutoCloseable {
         void on(ZooKeeper zooKeeper) throws KeeperException, InterruptedException, IOException, BKException;
     }
 
-    CatalogSession(NodeConfig config) {
-        voters = new ZooKeeperClient(config);
+    CatalogSession(ZooKeeperClient voters) {
+        this.voters = voters;
     }
 
     /** Fails with the cause itself, since BookKeeper does not recognise a version conflict that is wrapped. */

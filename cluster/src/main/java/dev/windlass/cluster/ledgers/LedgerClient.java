@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.ledgers.Entries.Entry;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerEntries;
@@ -45,6 +47,7 @@ final class LedgerClient implements AutoCloseable {
         bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
         stallWatch = new StallWatch(peers, this::probe, this::disconnect);
         stallWatch.start(bookKeeper.getClientCtx().getScheduler());
+        peers.config().known().onChange(this::leaveOldAddresses);
     }
 
     StallWatch stallWatch() {
@@ -182,6 +185,12 @@ final class LedgerClient implements AutoCloseable {
     /** Writes to a bookie, and so finds a disk that hangs as well as a process that does. */
     private CompletableFuture<Void> probe(int node) {
         return store(node, Entries.PROBE_LEDGER_ID, new Entry(0, 0, new byte[0]));
+    }
+
+    private void leaveOldAddresses(NodeList before, NodeList after) {
+        IntStream.range(0, before.size())
+                .filter(node -> !before.addressOf(node).equals(after.addressOf(node)))
+                .forEach(this::disconnect);
     }
 
     /** Fails every request that waits for a bookie, so that their writers move to another. */

@@ -52,7 +52,7 @@ final class LedgerRecords {
     /** Brings our notes up to date with the rest of the metadata. */
     static LedgerMetadata annotated(LedgerMetadata metadata) {
         Set<Integer> holders = holders(metadata);
-        metadata.getAllEnsembles().values().forEach(ensemble -> holders.addAll(Peers.nodesOf(ensemble)));
+        holders.addAll(nodes(metadata));
         Map<String, byte[]> notes = new HashMap<>(metadata.getCustomMetadata());
         notes.put(
                 HOLDERS,
@@ -66,6 +66,13 @@ final class LedgerRecords {
             notes.remove(RECOVERING);
         }
         return LedgerMetadataBuilder.from(metadata).withCustomMetadata(notes).build();
+    }
+
+    /** Returns the nodes that should hold some part of a ledger. */
+    static Set<Integer> nodes(LedgerMetadata metadata) {
+        Set<Integer> nodes = new TreeSet<>();
+        metadata.getAllEnsembles().values().forEach(ensemble -> nodes.addAll(Peers.nodesOf(ensemble)));
+        return nodes;
     }
 
     /** Returns the holders as of the last {@link #annotated}. */

@@ -1,6 +1,7 @@
 package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,7 +20,6 @@ import org.apache.bookkeeper.net.BookieId;
 /** What this node believes about the bookies of the cluster, and so where new copies should go. */
 final class Peers {
     private static final int COPIES = 3;
-    private static final int NODES_AT_FULL_PACE = 100;
     private static final String BOOKIE_PREFIX = "node-";
 
     /** A bookie that has just failed is no candidate at all, so that a writer with nowhere to go fails at once. */
@@ -63,12 +63,11 @@ final class Peers {
     }
 
     int copies() {
-        return Math.min(COPIES, config.nodes().size());
+        return Math.min(COPIES, config.known().list().size());
     }
 
-    /** Stretches the interval of a chore that asks the voters, so that their idle load stops growing at 100 nodes. */
     Duration spaced(Duration inSmallCluster) {
-        return inSmallCluster.multipliedBy(Math.max(1, config.nodes().size() / NODES_AT_FULL_PACE));
+        return config.spaced(inSmallCluster);
     }
 
     synchronized void avoid(Set<Integer> nodes) {
@@ -111,7 +110,7 @@ final class Peers {
 
     /** Tells whether healthy bookies could take every copy of a ledger without this one. */
     synchronized boolean canSpare(int node) {
-        return allNodes().filter(other -> other != node && isHealthy(other)).count() >= copies();
+        return takers().filter(other -> other != node && isHealthy(other)).count() >= copies();
     }
 
     /** Returns the nodes that have been down for so long that their copies should be made again elsewhere. */
@@ -123,11 +122,14 @@ final class Peers {
                 .collect(Collectors.toSet());
     }
 
+    Set<Integer> retiring() {
+        return config.known().lineup().retiring();
+    }
+
     /** Chooses a node for one more copy, at random among the best, beside the nodes that hold the other copies. */
     synchronized Optional<Integer> choose(Collection<Integer> holders, Collection<Integer> excluded) {
         Set<String> usedHosts = holders.stream().map(this::hostOf).collect(Collectors.toSet());
-        List<Integer> candidates = allNodes()
-                .filter(node -> !holders.contains(node) && !excluded.contains(node))
+        List<Integer> candidates = takers().filter(node -> !holders.contains(node) && !excluded.contains(node))
                 .filter(node -> !failedWithin(node, BARRED_FOR))
                 .boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -142,12 +144,13 @@ final class Peers {
         return avoidedSinceNanos.containsKey(node);
     }
 
-    private IntStream allNodes() {
-        return IntStream.range(0, config.nodes().size());
+    private IntStream takers() {
+        NodeList list = config.known().list();
+        return IntStream.range(0, list.size()).filter(node -> list.is(node, NodeList.State.MEMBER));
     }
 
     private String hostOf(int node) {
-        return config.nodes().get(node).host();
+        return config.known().list().addressOf(node).host();
     }
 
     private boolean failedWithin(int node, Duration span) {

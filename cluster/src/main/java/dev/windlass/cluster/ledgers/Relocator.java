@@ -2,6 +2,8 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,19 +15,23 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
- * Makes the copies of a node that stays away again on other nodes.
+ * Makes the copies of a node that stays away, or is retiring, again on other nodes.
  *
  * <p>Each node looks only at the ledgers that it shares with the lost one, and the first surviving holder of a fragment
  * moves it. So the work spreads over the cluster with no leader and no locks. If two nodes both move a fragment, the
  * record's version lets one of them win.
  */
 final class Relocator {
+    /** A move can make it another node's turn for a ledger that it has seen already, and a retirement must end. */
+    private static final Duration REVIEW_INTERVAL = Duration.ofSeconds(5);
+
     private final Peers peers;
     private final Catalog catalog;
     private final LedgerClient client;
     private final DueLedgers due = new DueLedgers();
     private final Map<Integer, Catalog.Index> indexesOfLost = new HashMap<>();
     private final Set<Long> seen = new HashSet<>();
+    private long reviewedAtNanos = System.nanoTime();
 
     Relocator(Peers peers, Catalog catalog, LedgerClient client) {
         this.peers = peers;
@@ -38,10 +44,17 @@ final class Relocator {
     }
 
     void round(Set<Long> heldHere, BooleanSupplier stop) throws IOException, InterruptedException {
-        Set<Integer> lost = peers.lost();
+        Set<Integer> lost = new HashSet<>(peers.lost());
+        lost.addAll(peers.retiring());
+        if (!peers.retiring().isEmpty()
+                && due.isEmpty()
+                && System.nanoTime() - reviewedAtNanos > REVIEW_INTERVAL.toNanos()) {
+            indexesOfLost.clear();
+        }
         if (!lost.equals(indexesOfLost.keySet())) {
             // Another node's turn may now be this one's.
             seen.clear();
+            reviewedAtNanos = System.nanoTime();
             indexesOfLost.keySet().retainAll(lost);
         }
         seen.retainAll(heldHere);
@@ -75,8 +88,8 @@ final class Relocator {
         Versioned<LedgerMetadata> record = client.settleFor(from, ledgerId);
         for (Fragment fragment : LedgerRecords.finishedFragments(record.getValue(), from)) {
             Optional<Integer> mover = fragment.nodes().stream()
-                    .filter(node -> !lost.contains(node))
-                    .findFirst();
+                    .filter(node -> !peers.lost().contains(node))
+                    .min(Comparator.comparing(lost::contains));
             if (mover.equals(Optional.of(peers.self()))) {
                 int to = copyElsewhere(ledgerId, fragment, from, lost);
                 LedgerMetadata moved = LedgerRecords.withCopyMoved(record.getValue(), fragment, from, to);

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.cluster.disk.DurableFiles;
@@ -24,17 +25,22 @@ final class BootGate {
 
     private final RareLog progress = RareLog.afterAWhile(LOG);
     private final NodeConfig config;
+    private final Electorate electorate;
     private final History history;
 
-    BootGate(NodeConfig config, History history) {
+    BootGate(NodeConfig config, Electorate electorate, History history) {
+        this.electorate = electorate;
         this.config = config;
         this.history = history;
     }
 
-    /** Waits for enough voters, and leaves the history ready for ZooKeeper. {@code own} is what it holds now. */
-    void pass(Image own) throws IOException, InterruptedException {
+    /**
+     * Waits for enough voters, and leaves the history ready for ZooKeeper. {@code own} is what it holds now. Returns false
+     * if the voters have changed meanwhile.
+     */
+    boolean pass(Image own) throws IOException, InterruptedException {
         boolean afterBarrier = false;
-        while (true) {
+        while (config.ownElectorate().equals(Optional.of(electorate))) {
             Poll poll = poll(afterBarrier);
             if (poll.needsBarrier()) {
                 afterBarrier = commitBarrier();
@@ -42,7 +48,8 @@ final class BootGate {
             } else if (poll.answers().size() < poll.answersNeeded()) {
                 progress.info("Before it votes, node %d must hear from %d of the %d voters. No answer yet from nodes %s"
                         .formatted(config.id(), poll.answersNeeded(), poll.voters(), poll.silentVoters()));
-            } else if (poll.showsLoss()) {
+            } else if (poll.showsLoss()
+                    || (electorate.number() > 0 && poll.newest().position() == 0)) {
                 throw new IOException("The metadata in " + history.root() + " is damaged, and no other voter has a "
                         + "whole copy. Restore a majority of the voters' data directories");
             } else {
@@ -50,17 +57,19 @@ final class BootGate {
                 Optional<Image> image = newest.position() == own.position() ? Optional.of(own) : copyFrom(newest);
                 if (image.isPresent()) {
                     history.restart(image.get(), poll.promisedEpoch());
-                    return;
+                    return true;
                 }
             }
             Thread.sleep(RETRY_MILLIS);
         }
+        return false;
     }
 
     private Poll poll(boolean afterBarrier) throws InterruptedException {
-        List<Callable<Standing>> questions = IntStream.range(0, config.voters().size())
+        List<Callable<Standing>> questions = IntStream.range(
+                        0, electorate.voters().size())
                 .filter(voter -> voter != config.id())
-                .<Callable<Standing>>mapToObj(voter -> () -> GateProtocol.askStanding(config, voter))
+                .<Callable<Standing>>mapToObj(voter -> () -> GateProtocol.askStanding(config, electorate, voter))
                 .toList();
         List<Standing> answers = new ArrayList<>(List.of(history.standing(config.id(), false)));
         try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -72,7 +81,7 @@ final class BootGate {
         }
         // So that a voter whose files turn out to be damaged is not the one chosen every time.
         Collections.shuffle(answers);
-        return new Poll(config.voters().size(), answers, afterBarrier);
+        return new Poll(electorate.voters().size(), answers, afterBarrier);
     }
 
     private boolean commitBarrier() throws InterruptedException {
@@ -89,7 +98,7 @@ final class BootGate {
         Path copy = history.root().resolve("copy");
         DurableFiles.deleteTree(copy);
         try {
-            GateProtocol.copyHistory(config, source.voter(), History.directoryIn(copy));
+            GateProtocol.copyHistory(config, electorate, source.voter(), History.directoryIn(copy));
             Image image = Image.read(copy);
             if (image.position() >= source.position()) {
                 LOG.info(

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
@@ -24,6 +25,12 @@ import org.slf4j.LoggerFactory;
 final class EmbeddedServer extends QuorumPeer {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedServer.class);
     private static final Duration ABSTENTION = Duration.ofMillis(1_500);
+    /**
+     * Each electorate has server ids of its own. ZooKeeper counts no vote or acknowledgement from an id that it was not
+     * started with, so a voter that has missed a change cannot be taken for its successor.
+     */
+    private static final int IDS_PER_ELECTORATE = 8;
+
     private static final int FAST_LEADER_ELECTION = 3;
     private static final int UNLIMITED_CONNECTIONS = 0;
     /** After an election, every node of a large cluster connects at once. */
@@ -45,16 +52,16 @@ final class EmbeddedServer extends QuorumPeer {
         this.database = new Replica(writer);
     }
 
-    static EmbeddedServer start(NodeConfig config, History history) throws IOException {
+    static EmbeddedServer start(NodeConfig config, Electorate electorate, History history) throws IOException {
         EmbeddedServer server = new EmbeddedServer(Patience.of(config), history);
         InetSocketAddress clientAddress = config.listenAddress(Port.ZOOKEEPER_CLIENT);
         ZooKeeperSettings.applyTo(server, server.patience);
         server.setDaemon(true);
-        server.setMyid(config.id());
+        server.setMyid(serverId(electorate, config.id()));
         server.setElectionType(FAST_LEADER_ELECTION);
         server.setTxnFactory(server.writer);
         server.setZKDatabase(server.database);
-        server.setQuorumVerifier(new QuorumMaj(members(config)), false);
+        server.setQuorumVerifier(new QuorumMaj(members(electorate)), false);
         server.setQuorumListenOnAllIPs(clientAddress.getAddress().isAnyLocalAddress());
         server.initConfigInZKDatabase();
         if (config.tls().isPresent()) {
@@ -92,7 +99,9 @@ final class EmbeddedServer extends QuorumPeer {
             pace.reset();
         } else if (pace.isTooSlow(
                 Time.currentElapsedTime(), leading.getLastProposed(), database.getDataTreeLastProcessedZxid())) {
-            LOG.warn("Node {} is slow to commit metadata, so it lets another voter lead", getMyId());
+            LOG.warn(
+                    "Node {} is slow to commit metadata, so it lets another voter lead",
+                    getMyId() % IDS_PER_ELECTORATE);
             stepDown();
         }
     }
@@ -105,7 +114,7 @@ final class EmbeddedServer extends QuorumPeer {
         } else if (state == ZabState.BROADCAST) {
             LOG.info(
                     "Node {} leads the voters in epoch {}. This voter was without a leader for {} ms",
-                    getLeaderId(),
+                    getLeaderId() % IDS_PER_ELECTORATE,
                     getCurrentEpoch(),
                     Time.currentElapsedTime() - leaderlessSinceMillis);
         }
@@ -194,10 +203,14 @@ final class EmbeddedServer extends QuorumPeer {
         }
     }
 
-    private static Map<Long, QuorumServer> members(NodeConfig config) {
+    private static long serverId(Electorate electorate, int node) {
+        return (long) electorate.number() * IDS_PER_ELECTORATE + node;
+    }
+
+    private static Map<Long, QuorumServer> members(Electorate electorate) {
         Map<Long, QuorumServer> members = new HashMap<>();
-        for (NodeAddress voter : config.voters()) {
-            long id = members.size();
+        for (NodeAddress voter : electorate.voters()) {
+            long id = serverId(electorate, members.size());
             members.put(
                     id,
                     new QuorumServer(id, voter.resolve(Port.ZOOKEEPER_QUORUM), voter.resolve(Port.ZOOKEEPER_ELECTION)));

@@ -1,46 +1,36 @@
 package dev.windlass.cluster.metadata;
 
-import dev.windlass.cluster.Greeting;
+import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeConfig;
-import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DurableFiles;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Both ends of the boot gate's conversations. Each takes a connection of its own: a {@link Greeting}, one byte that
- * names the question, and the answer.
- */
+/** Both ends of the conversations between voters. One is answered only if both sides are of the same electorate. */
 final class GateProtocol {
-    private static final byte STANDING = 1;
-    private static final byte HISTORY = 2;
     private static final int STANDING_TIMEOUT_MILLIS = 1_000;
     private static final int TRANSFER_TIMEOUT_MILLIS = 5_000;
 
     private GateProtocol() {}
 
-    static Standing askStanding(NodeConfig config, int voter) throws IOException {
-        try (Socket socket = config.unconnectedSocket()) {
-            DataInputStream in = ask(socket, config, voter, STANDING, STANDING_TIMEOUT_MILLIS);
+    static Standing askStanding(NodeConfig config, Electorate electorate, int voter) throws IOException {
+        try (GateCall call = call(config, electorate, voter, GateCall.Question.STANDING, STANDING_TIMEOUT_MILLIS)) {
+            DataInputStream in = call.answer();
             return new Standing(voter, in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
         }
     }
 
     /** Copies a voter's snapshot and logs. They may be changing, so only reading the copy shows how much it holds. */
-    static void copyHistory(NodeConfig config, int voter, Path directory) throws IOException {
+    static void copyHistory(NodeConfig config, Electorate electorate, int voter, Path directory) throws IOException {
         DurableFiles.createDirectories(directory);
-        try (Socket socket = config.unconnectedSocket()) {
-            DataInputStream in = ask(socket, config, voter, HISTORY, TRANSFER_TIMEOUT_MILLIS);
+        try (GateCall call = call(config, electorate, voter, GateCall.Question.HISTORY, TRANSFER_TIMEOUT_MILLIS)) {
+            DataInputStream in = call.answer();
             for (int files = in.readInt(); files > 0; files--) {
                 String name = in.readUTF();
                 int length = in.readInt();
@@ -52,40 +42,30 @@ final class GateProtocol {
         }
     }
 
-    static void answer(Socket socket, NodeConfig config, Supplier<Standing> standing, History history)
-            throws IOException {
-        socket.setSoTimeout(STANDING_TIMEOUT_MILLIS);
-        DataInputStream in = new DataInputStream(socket.getInputStream());
-        byte[] greeting = new byte[Greeting.BYTES];
-        in.readFully(greeting);
-        Greeting.check(ByteBuffer.wrap(greeting), config, Port.BOOT_GATE);
-        DataOutputStream out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-        switch (in.readByte()) {
-            case STANDING -> writeStanding(out, standing.get());
-            case HISTORY -> writeFiles(out, history.parts());
-            default -> throw new ProtocolException("it asked an unknown question");
-        }
-        out.flush();
+    /** Reads a question's details, and tells whether it comes from a voter of the given electorate. */
+    static boolean isFrom(DataInputStream in, @Nullable Electorate electorate) throws IOException {
+        long cluster = in.readLong();
+        int number = in.readInt();
+        return electorate != null && cluster == electorate.cluster() && number == electorate.number();
     }
 
-    private static DataInputStream ask(Socket socket, NodeConfig config, int voter, byte question, int timeoutMillis)
+    private static GateCall call(
+            NodeConfig config, Electorate electorate, int voter, GateCall.Question question, int timeoutMillis)
             throws IOException {
-        socket.connect(config.voters().get(voter).resolve(Port.BOOT_GATE), timeoutMillis);
-        socket.setSoTimeout(timeoutMillis);
-        ByteBuffer request = ByteBuffer.allocate(Greeting.BYTES + 1);
-        request.put(Greeting.of(config, voter, Port.BOOT_GATE)).put(question);
-        socket.getOutputStream().write(request.array());
-        return new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        GateCall call = new GateCall(config, voter, electorate.voters().get(voter), question, timeoutMillis);
+        call.out().writeLong(electorate.cluster());
+        call.out().writeInt(electorate.number());
+        return call;
     }
 
-    private static void writeStanding(DataOutputStream out, Standing standing) throws IOException {
+    static void writeStanding(DataOutputStream out, Standing standing) throws IOException {
         out.writeLong(standing.position());
         out.writeLong(standing.reached());
         out.writeLong(standing.promisedEpoch());
         out.writeBoolean(standing.active());
     }
 
-    private static void writeFiles(DataOutputStream out, List<Path> files) throws IOException {
+    static void writeFiles(DataOutputStream out, List<Path> files) throws IOException {
         out.writeInt(files.size());
         for (Path file : files) {
             byte[] contents = Files.readAllBytes(file);

@@ -1,23 +1,32 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.Electorate;
+import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers the voters that are at the boot gate, from before this voter's own gate until it stops. */
+/** Answers every {@link GateCall}, from before this node has a quorum until it stops. */
 final class GateServer implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(GateServer.class);
     private static final int MAX_CONVERSATIONS = 32;
+    private static final int QUESTION_TIMEOUT_MILLIS = 1_000;
 
     private final RareLog refusals = new RareLog(LOG);
     private final Semaphore conversations = new Semaphore(MAX_CONVERSATIONS);
@@ -25,11 +34,15 @@ final class GateServer implements Closeable {
             Thread.ofPlatform().name("boot-gate").daemon().unstarted(this::accept);
     private final ServerSocket listener;
     private final NodeConfig config;
+    private final Supplier<@Nullable Electorate> electorate;
     private final Supplier<Standing> standing;
     private final History history;
 
-    GateServer(NodeConfig config, Supplier<Standing> standing, History history) throws IOException {
+    GateServer(
+            NodeConfig config, Supplier<@Nullable Electorate> electorate, Supplier<Standing> standing, History history)
+            throws IOException {
         this.config = config;
+        this.electorate = electorate;
         this.standing = standing;
         this.history = history;
         this.listener = config.listen(Port.BOOT_GATE);
@@ -65,9 +78,45 @@ final class GateServer implements Closeable {
         }
     }
 
+    private void converse(Socket socket) throws IOException {
+        socket.setSoTimeout(QUESTION_TIMEOUT_MILLIS);
+        DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        DataOutputStream out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+        byte[] greeting = new byte[Greeting.BYTES];
+        in.readFully(greeting);
+        Greeting.checkAnyCluster(ByteBuffer.wrap(greeting), config, Port.BOOT_GATE);
+        GateCall.Question question = readQuestion(in);
+        if (question != GateCall.Question.LISTS) {
+            Greeting.check(ByteBuffer.wrap(greeting), config, Port.BOOT_GATE);
+        }
+        switch (question) {
+            case STANDING -> {
+                if (GateProtocol.isFrom(in, electorate.get())) {
+                    GateProtocol.writeStanding(out, standing.get());
+                }
+            }
+            case HISTORY -> {
+                if (GateProtocol.isFrom(in, electorate.get())) {
+                    GateProtocol.writeFiles(out, history.parts());
+                }
+            }
+            case LISTS -> PeerCalls.answerLists(in, out, config.known());
+            case RESTART -> PeerCalls.answerRestart(out, config.known());
+        }
+        out.flush();
+    }
+
+    private static GateCall.Question readQuestion(DataInputStream in) throws IOException {
+        try {
+            return GateCall.Question.valueOf(in.readUTF());
+        } catch (IllegalArgumentException _) {
+            throw new ProtocolException("it asked an unknown question");
+        }
+    }
+
     private void answer(Socket socket) {
         try (socket) {
-            GateProtocol.answer(socket, config, standing, history);
+            converse(socket);
         } catch (ProtocolException | SSLHandshakeException e) {
             refusals.warn("The boot gate refused " + socket.getRemoteSocketAddress() + ": " + e.getMessage());
         } catch (IOException e) {

@@ -37,7 +37,7 @@ final class Sessions implements AutoCloseable {
 
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("metadata").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
-    private final List<NodeAddress> voters;
+    private final NodeConfig config;
     /** This node's own voter, if it has one. The other nodes are spread evenly. */
     private final int home;
 
@@ -53,8 +53,8 @@ final class Sessions implements AutoCloseable {
     private boolean searching;
 
     Sessions(NodeConfig config) {
-        this.voters = config.voters();
-        this.home = config.id() % voters.size();
+        this.config = config;
+        this.home = config.id() % config.voters().size();
         this.nextVoter = home;
         Duration share = Duration.ofSeconds(config.nodes().size()).dividedBy(CLUSTER_TRIES_PER_SECOND);
         this.slowStep = config.isVoter() || share.compareTo(STEP) < 0 ? STEP : share;
@@ -90,7 +90,7 @@ final class Sessions implements AutoCloseable {
         } else if (!waiters.isEmpty() && !searching) {
             searching = true;
             tryNextVoter();
-            after(++tries < voters.size() ? STEP : slowStep, () -> {
+            after(++tries < config.voters().size() ? STEP : slowStep, () -> {
                 searching = false;
                 serveWaiters();
             });
@@ -102,19 +102,20 @@ final class Sessions implements AutoCloseable {
     }
 
     private void tryNextVoter() {
+        List<NodeAddress> voters = config.voters();
         for (int i = 0; i < voters.size(); i++) {
-            int voter = nextVoter;
+            int voter = nextVoter % voters.size();
             nextVoter = (voter + 1) % voters.size();
             if (!openingByVoter.containsKey(voter)) {
-                open(voter);
+                open(voter, voters.get(voter));
                 return;
             }
         }
     }
 
-    private void open(int voter) {
+    private void open(int voter, NodeAddress address) {
         try {
-            Session session = new Session(voter, voters.get(voter));
+            Session session = new Session(voter, address);
             unclosed.add(session);
             openingByVoter.put(voter, session);
             session.opened()

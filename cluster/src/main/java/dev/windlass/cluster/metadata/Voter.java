@@ -1,23 +1,27 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node's ZooKeeper server running.
+ * Keeps this node's ZooKeeper server running, for as long as the node is a voter.
  *
  * <p>A server whose disk fails a write is stopped at once, so that it cannot win elections that it cannot lead. So is
  * one whose state differs from its leader's. It starts again, through the boot gate, when there is room. If it cannot
  * be started, the process ends.
+ *
+ * <p>When the voters change, each stops its server, and only then answers the new electorate at the boot gate. The gate
+ * waits for so many of them that the old electorate has no quorum left, and that they have all of its writes.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -41,29 +45,36 @@ public final class Voter implements AutoCloseable {
     private final GateServer gateServer;
     private final Thread supervisor;
     private volatile @Nullable EmbeddedServer server;
+
+    /** No server of any other electorate runs here. */
+    private volatile @Nullable Electorate electorate;
+
     private volatile boolean closed;
 
     private Voter(NodeConfig config) throws IOException {
         this.config = config;
         this.history = new History(config.dataDir().resolve("metadata"));
-        this.gateServer = new GateServer(config, this::standing, history);
+        this.gateServer = new GateServer(config, () -> electorate, this::standing, history);
         this.supervisor = Thread.ofPlatform().name("voter").daemon().unstarted(this::supervise);
     }
 
-    /** Returns once this voter has passed the boot gate and its server has started, perhaps still without a quorum. */
+    /** Returns once a voter has passed the boot gate and its server has started, perhaps still without a quorum. */
     public static Voter start(NodeConfig config) throws IOException, InterruptedException {
-        // ZooKeeper opens these later, on threads that would only log a failure.
-        requireFreePorts(config);
+        if (config.isVoter()) {
+            // ZooKeeper opens these later, on threads that would only log a failure.
+            requireFreePorts(config);
+        }
         Voter voter = new Voter(config);
         try {
-            Image own = voter.history.load();
             voter.gateServer.start();
-            voter.startServer(own);
+            voter.startServer();
         } catch (IOException | InterruptedException | RuntimeException e) {
             voter.close();
             throw e;
         }
-        voter.supervisor.start();
+        if (config.isVoter()) {
+            voter.supervisor.start();
+        }
         return voter;
     }
 
@@ -97,14 +108,19 @@ public final class Voter implements AutoCloseable {
     private void supervise() {
         try {
             while (true) {
-                LOG.error(
+                Optional<String> failure = awaitFailureOrChange();
+                failure.ifPresent(cause -> LOG.error(
                         "Node {} stops voting until it has checked its metadata against the others: {}",
                         config.id(),
-                        awaitFailure());
+                        cause));
                 stopServer();
-                Thread.sleep(RETRY_INTERVAL);
-                startServer(history.load());
-                LOG.info("Node {} votes again", config.id());
+                if (failure.isPresent()) {
+                    Thread.sleep(RETRY_INTERVAL);
+                }
+                startServer();
+                if (server != null) {
+                    LOG.info("Node {} votes again", config.id());
+                }
             }
         } catch (IOException | InterruptedException | RuntimeException e) {
             if (!closed) {
@@ -113,32 +129,46 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    private String awaitFailure() throws InterruptedException {
-        EmbeddedServer running = Objects.requireNonNull(server);
+    /** Returns why the server has failed, or nothing if the voters have changed. */
+    private Optional<String> awaitFailureOrChange() throws InterruptedException {
+        EmbeddedServer running = server;
         int checksWithoutLeader = 0;
-        while (!running.writer().failure().isDone()) {
-            if (!running.isAlive()) {
-                throw new IllegalStateException("ZooKeeper's main thread has ended");
+        while (config.ownElectorate().equals(Optional.ofNullable(electorate))) {
+            if (running != null) {
+                if (running.writer().failure().isDone()) {
+                    return Optional.of(running.writer().failure().join().toString());
+                }
+                if (!running.isAlive()) {
+                    throw new IllegalStateException("ZooKeeper's main thread has ended");
+                }
+                checksWithoutLeader = running.isActive() ? 0 : checksWithoutLeader + 1;
+                if (checksWithoutLeader == CHECKS_BEFORE_RECONNECTING) {
+                    running.reconnectElection();
+                    checksWithoutLeader = 0;
+                }
+                running.checkPace();
             }
-            checksWithoutLeader = running.isActive() ? 0 : checksWithoutLeader + 1;
-            if (checksWithoutLeader == CHECKS_BEFORE_RECONNECTING) {
-                running.reconnectElection();
-                checksWithoutLeader = 0;
-            }
-            running.checkPace();
             Thread.sleep(CHECK_INTERVAL);
         }
-        return running.writer().failure().join().toString();
+        return Optional.empty();
     }
 
-    private void startServer(Image loaded) throws IOException, InterruptedException {
-        Image own = loaded;
-        awaitRoom();
-        for (int failures = 0; ; own = history.load()) {
-            try {
-                new BootGate(config, history).pass(own);
-                server = EmbeddedServer.start(config, history);
+    /** Starts no server if this process is not among the voters. */
+    private void startServer() throws IOException, InterruptedException {
+        for (int failures = 0; ; ) {
+            Electorate wanted = config.ownElectorate().orElse(null);
+            if (wanted == null) {
+                electorate = null;
                 return;
+            }
+            Image own = history.load();
+            electorate = wanted;
+            awaitRoom();
+            try {
+                if (new BootGate(config, wanted, history).pass(own)) {
+                    server = EmbeddedServer.start(config, wanted, history);
+                    return;
+                }
             } catch (IOException e) {
                 awaitRoom();
                 if (++failures == START_ATTEMPTS) {

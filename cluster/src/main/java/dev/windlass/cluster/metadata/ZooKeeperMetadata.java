@@ -34,6 +34,10 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
         this.voters = new ZooKeeperClient(config);
     }
 
+    public ZooKeeperClient client() {
+        return voters;
+    }
+
     /** Blocks until the voters have committed a write. */
     public void awaitQuorum() throws InterruptedException {
         RareLog progress = RareLog.afterAWhile(LOG);

@@ -37,6 +37,7 @@ final class Link {
     private final EventLoop thread;
     private final FrameQueue queue;
     private @Nullable Channel channel;
+    private NodeAddress address = NodeAddress.NONE;
     private boolean mayConnect = true;
 
     Link(NodeConfig config, int peer, Sockets sockets, FrameQueue queue) {
@@ -64,9 +65,15 @@ final class Link {
 
     private void pump() {
         pumpScheduled.set(false);
-        if (channel != null) {
+        NodeAddress listed = config.known().list().addressOf(peer);
+        if (channel != null && listed.equals(address)) {
             write(channel);
+        } else if (channel != null) {
+            channel.close();
+        } else if (listed.equals(NodeAddress.NONE)) {
+            queue.clear();
         } else if (mayConnect && !queue.isEmpty()) {
+            address = listed;
             connect();
         }
     }
@@ -85,7 +92,6 @@ final class Link {
 
     private void connect() {
         mayConnect = false;
-        NodeAddress address = config.nodes().get(peer);
         ChannelFuture connecting =
                 sockets.connector(thread).handler(new Events()).connect(address.host(), address.port(Port.ENGINE));
         connecting.addListener(outcome -> {
@@ -102,7 +108,7 @@ final class Link {
         config.tls().ifPresent(tls -> open.pipeline().addFirst(new SslHandler(tls.connectingEngine())));
         open.closeFuture().addListener(_ -> onClosed());
         open.writeAndFlush(Unpooled.wrappedBuffer(Greeting.of(config, peer, Port.ENGINE)), open.voidPromise());
-        write(open);
+        pump();
         sockets.own(open);
     }
 

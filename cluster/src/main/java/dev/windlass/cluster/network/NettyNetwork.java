@@ -1,6 +1,7 @@
 package dev.windlass.cluster.network;
 
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.platform.Network;
@@ -26,8 +27,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     private NettyNetwork(NodeConfig config) {
         this.config = config;
-        this.control = new Links(config.nodes().size(), CONTROL_QUEUE_BYTES);
-        this.bulk = new Links(config.nodes().size(), BULK_QUEUE_BYTES);
+        this.control = new Links(CONTROL_QUEUE_BYTES);
+        this.bulk = new Links(BULK_QUEUE_BYTES);
     }
 
     public static NettyNetwork start(NodeConfig config) throws IOException {
@@ -79,8 +80,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
         private final AtomicReferenceArray<Link> byPeer;
         private final FrameQueue.Budget budget;
 
-        Links(int nodes, long queueBytes) {
-            this.byPeer = new AtomicReferenceArray<>(nodes);
+        Links(long queueBytes) {
+            this.byPeer = new AtomicReferenceArray<>(NodeList.MAX_NODES);
             this.budget = new FrameQueue.Budget(queueBytes);
         }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,33 @@ class DataDirectoryTest {
     }
 
     @Test
+    void onceItHasAListOfNodesItBelongsToOneNodeOfAnySize() throws IOException {
+        NodeList list = NodeConfig.onLoopback(2, 7, 7400, directory).known().list();
+        try (DataDirectory opened = open(2, 5)) {
+            opened.saveNodeList(list);
+        }
+
+        assertThat(directory.resolve("windlass-format-2.node-2")).exists();
+        assertRefused(3, 5, "belongs to node 2, but this is node 3");
+        try (DataDirectory opened = open(2, 6)) {
+            assertThat(opened.nodeList()).contains(list);
+        }
+    }
+
+    @Test
+    void aDamagedListOfNodesCountsAsNone() throws IOException {
+        try (DataDirectory opened = open(2, 5)) {
+            opened.saveNodeList(
+                    NodeConfig.onLoopback(2, 7, 7400, directory).known().list());
+            byte[] bytes = Files.readAllBytes(directory.resolve("nodes"));
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(directory.resolve("nodes"), bytes);
+
+            assertThat(opened.nodeList()).isEmpty();
+        }
+    }
+
+    @Test
     void oneProcessUsesItAtATime() throws IOException {
         try (var _ = open(0, 1)) {
             assertRefused(0, 1, "in use");
@@ -32,8 +60,8 @@ class DataDirectoryTest {
 
     @Test
     void aNewerFormatIsRefused() throws IOException {
-        Files.createFile(directory.resolve("windlass-format-2.anything"));
-        assertRefused(0, 1, "has format 2, and this release reads only format 1");
+        Files.createFile(directory.resolve("windlass-format-3.anything"));
+        assertRefused(0, 1, "has format 3, and this release reads only formats 1 and 2");
     }
 
     @Test

@@ -95,7 +95,8 @@ final class Voters implements AutoCloseable {
             embed(voter, () -> {
                 History history = new History(disk(voter));
                 history.restart(history.load(), history.promisedEpoch());
-                EmbeddedServer server = EmbeddedServer.start(config(voter), history);
+                EmbeddedServer server = EmbeddedServer.start(
+                        config(voter), config(voter).known().list().electorate(), history);
                 return server::shutdown;
             });
         }

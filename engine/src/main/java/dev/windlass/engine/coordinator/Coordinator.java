@@ -79,12 +79,12 @@ final class Coordinator {
         this.fibers = node.fibers();
         this.cell = cell;
         this.wroteAt = claimedAt;
-        this.roster = new Roster(fibers, node.settings().nodes(), predecessor, patience);
+        this.roster = new Roster(fibers, node.lineup(), predecessor, patience);
         this.cutOffs = new CutOffs(roster, node.id());
         this.committer = new Committer(node, roster);
         this.herald =
                 new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
-        this.slowNodes = new SlowNodes(roster, node.settings().nodes());
+        this.slowNodes = new SlowNodes(roster);
         this.membership = new Membership(fibers, roster, slowNodes);
         this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
         this.pages = new HistoryPages(fibers, node.platform().metadata());
@@ -221,6 +221,7 @@ final class Coordinator {
     }
 
     private Diagnosis diagnose() {
+        roster.follow(node.lineup());
         return new Diagnosis(cell.value(), roster, slowNodes, node.settings(), committer.batch(), failure, cancelled);
     }
 
@@ -311,7 +312,7 @@ final class Coordinator {
                     "Epoch {}: {} of {} nodes work on from window {}; down: {}; slow: {}; patience: {}",
                     after.plan().epoch(),
                     after.plan().members().size(),
-                    node.settings().nodes(),
+                    roster.lineup().count(),
                     after.published() + 1,
                     roster.nodes().filter(roster::isDown).boxed().toList(),
                     roster.nodes().filter(slowNodes::isSlow).boxed().toList(),
@@ -355,6 +356,7 @@ final class Coordinator {
     private void keepRounds() {
         while (true) {
             if (fibers.now() - wroteAt < SILENT_AFTER_MILLIS) {
+                roster.follow(node.lineup());
                 roster.startRound();
                 cutOffs.startRound();
                 slowNodes.startRound(windowsWait());

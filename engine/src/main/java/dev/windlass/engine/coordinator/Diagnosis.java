@@ -9,7 +9,9 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.state.CarriedState;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +34,17 @@ record Diagnosis(
     /** {@code allAnswered} says that every member has answered since the status was asked for. */
     ClusterStatus status(long clusterTime, boolean allAnswered) {
         Plan plan = control.plan();
-        int[] partitions = new int[settings.nodes()];
-        Arrays.stream(plan.owners()).forEach(owner -> partitions[owner]++);
+        Map<Integer, Integer> partitions = new HashMap<>();
+        Arrays.stream(plan.owners()).forEach(owner -> partitions.merge(owner, 1, Integer::sum));
         List<ClusterStatus.NodeStatus> nodes = roster.nodes()
-                .mapToObj(node -> describe(node, partitions[node]))
+                .mapToObj(node -> describe(node, partitions.getOrDefault(node, 0)))
                 .toList();
         return new ClusterStatus(
                 !control.progress().isRestoring()
                         && roster.all(plan, report -> report.input().accepting()),
-                allAnswered && nodes.stream().allMatch(node -> node.state() == ClusterStatus.NodeState.UP),
+                allAnswered
+                        && !roster.lineup().changing()
+                        && nodes.stream().allMatch(node -> node.state() == ClusterStatus.NodeState.UP),
                 control.published() == CarriedState.NO_WINDOW ? null : control.published(),
                 control.watermark().firstOpen(),
                 control.watermark().clock(),
@@ -60,6 +64,10 @@ record Diagnosis(
         if (report == null) {
             return new ClusterStatus.NodeStatus(
                     node, ClusterStatus.NodeState.DOWN, partitions, "does not answer the coordinator");
+        }
+        if (roster.lineup().retiring().contains(node)) {
+            return new ClusterStatus.NodeStatus(
+                    node, ClusterStatus.NodeState.RETIRING, partitions, "is handing over its partitions and copies");
         }
         if (!control.plan().members().contains(new Plan.Member(node, report.incarnation()))) {
             String why = report.unreachable().length > 0

@@ -34,7 +34,8 @@ final class EarlyPasses {
 
     EarlyPasses(NodeContext node, long window) {
         this.settings = node.settings();
-        this.passRecords = node.tuning().passRecordsPerNode() * Math.max(MIN_NODES, settings.nodes());
+        this.passRecords = node.tuning().passRecordsPerNode()
+                * Math.max(MIN_NODES, node.lineup().count());
         this.window = window;
     }
 

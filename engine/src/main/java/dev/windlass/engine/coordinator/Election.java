@@ -1,7 +1,6 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.platform.Metadata;
@@ -50,7 +49,7 @@ public final class Election {
                         Report.class,
                         (sender, report) -> Optional.ofNullable(election.coordinator)
                                 .ifPresent(current -> current.hear(sender, report)));
-        if (node.id() < EngineSettings.voters(node.settings().nodes())) {
+        if (node.id() < node.lineup().voters()) {
             node.fibers().spawn(election::run);
         }
     }
@@ -69,7 +68,7 @@ public final class Election {
                 int predecessor = cell.value().coordinator();
                 long claimedAt = fibers.now();
                 Patience patience = new Patience(
-                        node.settings().nodes(),
+                        node.lineup().count(),
                         patience(cell.value()),
                         node.view().starvation().signs());
                 cell.update(control -> control.claimedBy(node.id()));

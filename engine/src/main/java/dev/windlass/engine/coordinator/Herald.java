@@ -39,7 +39,7 @@ final class Herald {
 
     /** Returns the length of a round, which holds the coordinator to about 2,000 reports a second. */
     long roundMillis() {
-        return Math.max(MIN_ROUND_MILLIS, node.settings().nodes() / 2);
+        return Math.max(MIN_ROUND_MILLIS, node.lineup().count() / 2);
     }
 
     /** Returns the cluster's time, carried forward from when a majority of the voters was last heard. */

@@ -81,6 +81,7 @@ final class Membership {
         if (able.values().stream().noneMatch(current::contains)) {
             boolean complete = able.size() == roster.nodes().count() || roster.roundsWithoutNewcomer() > START_ROUNDS;
             removeConflicts(able, current);
+            removeRetiring(able);
             return complete ? Optional.of(List.copyOf(able.values())) : Optional.empty();
         }
 
@@ -90,8 +91,10 @@ final class Membership {
         stuckMember(plan).ifPresent(able::remove);
         List<Plan.Member> survivors =
                 able.values().stream().filter(current::contains).toList();
+        removeRetiring(able);
         long now = fibers.now();
-        joinersWaitingSince = survivors.size() == able.size() ? Long.MAX_VALUE : Math.min(joinersWaitingSince, now);
+        joinersWaitingSince =
+                survivors.equals(List.copyOf(able.values())) ? Long.MAX_VALUE : Math.min(joinersWaitingSince, now);
         boolean failing = survivors.size() < current.size();
         boolean admit = 2 * survivors.size() < able.size()
                 || (!failing && (lull || now - joinersWaitingSince > MAX_JOIN_WAIT_MILLIS));
@@ -120,6 +123,14 @@ final class Membership {
     private boolean isBanned(int node) {
         Ban ban = bans.get(node);
         return ban != null && fibers.now() < ban.until();
+    }
+
+    /** Like a joiner, a retiring member waits for a lull. It works on for as long as no other node can. */
+    private void removeRetiring(Map<Integer, Plan.Member> able) {
+        Set<Integer> retiring = roster.lineup().retiring();
+        if (!retiring.containsAll(able.keySet())) {
+            able.keySet().removeIf(retiring::contains);
+        }
     }
 
     /** A node with a full disk cannot spill or archive, so it does no work as long as most nodes have room. */

@@ -1,10 +1,10 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,26 +25,36 @@ final class Roster {
     private static final int ROUNDS_LEFT_TO_PREDECESSOR = 2;
 
     private final Fibers fibers;
-    private final Entry[] entries;
+    private final List<Entry> entries = new ArrayList<>();
     private final int predecessor;
     private final Patience patience;
+    private Lineup lineup;
     private long round;
     private long lastFirstReportRound;
 
-    Roster(Fibers fibers, int nodes, int predecessor, Patience patience) {
+    Roster(Fibers fibers, Lineup lineup, int predecessor, Patience patience) {
         this.predecessor = predecessor;
         this.patience = patience;
         this.fibers = fibers;
-        this.entries = new Entry[nodes];
-        Arrays.setAll(
-                entries,
-                node -> new Entry(
-                        fibers.now(), node == predecessor ? DOWN_AFTER_ROUNDS - ROUNDS_LEFT_TO_PREDECESSOR : 0));
+        follow(lineup);
+        if (predecessor >= 0) {
+            entry(predecessor).silentRounds = DOWN_AFTER_ROUNDS - ROUNDS_LEFT_TO_PREDECESSOR;
+        }
+    }
+
+    /** Goes on with other nodes. A new one has as long to answer as any, and one that is not among them is down. */
+    void follow(Lineup latest) {
+        lineup = latest;
+        entry(latest.size() - 1);
+    }
+
+    Lineup lineup() {
+        return lineup;
     }
 
     /** Takes in a report of the current term, unless a later one has overtaken it. */
     void hear(int node, Report report) {
-        Entry entry = entries[node];
+        Entry entry = entry(node);
         Report last = entry.report;
         // Only a newer echo shows that directives get through, and not just reports.
         if (last == null || report.echo() > last.echo()) {
@@ -66,9 +76,9 @@ final class Roster {
 
     void startRound() {
         round++;
-        patience.startRound(
-                Arrays.stream(entries).filter(entry -> !entry.down).mapToInt(entry -> entry.silentRounds + 1));
-        for (Entry entry : entries) {
+        List<Entry> listed = nodes().mapToObj(this::entry).toList();
+        patience.startRound(listed.stream().filter(entry -> !entry.down).mapToInt(entry -> entry.silentRounds + 1));
+        for (Entry entry : listed) {
             entry.silentRounds++;
             entry.down |= entry.silentRounds > DOWN_AFTER_ROUNDS * patience.factor();
             entry.complainingRounds =
@@ -88,16 +98,16 @@ final class Roster {
     }
 
     IntStream nodes() {
-        return IntStream.range(0, entries.length);
+        return lineup.nodes();
     }
 
     boolean isDown(int node) {
-        return entries[node].down;
+        return !lineup.contains(node) || entry(node).down;
     }
 
     /** Returns the last report of a node that is not down. */
     Optional<Report> live(int node) {
-        return isDown(node) ? Optional.empty() : Optional.ofNullable(entries[node].report);
+        return isDown(node) ? Optional.empty() : Optional.ofNullable(entry(node).report);
     }
 
     /** Tells whether a member's own process still answers, and not a later one on its node. */
@@ -129,11 +139,11 @@ final class Roster {
     }
 
     int silentRounds(int node) {
-        return entries[node].silentRounds;
+        return entry(node).silentRounds;
     }
 
     long heardAt(int node) {
-        return entries[node].heardAt;
+        return entry(node).heardAt;
     }
 
     Patience patience() {
@@ -142,17 +152,17 @@ final class Roster {
 
     /** Returns the nodes that a live node cannot reach, once it has tried for as long as patience asks. */
     int[] unreachableFrom(int node) {
-        return entries[node].complainingRounds >= DOWN_AFTER_ROUNDS * (patience.factor() - 1)
+        return entry(node).complainingRounds >= DOWN_AFTER_ROUNDS * (patience.factor() - 1)
                 ? live(node).orElseThrow().unreachable()
                 : new int[0];
     }
 
     int troubledRounds(int node) {
-        return entries[node].troubledRounds;
+        return entry(node).troubledRounds;
     }
 
     boolean hearsMajorityOfVoters() {
-        int voters = EngineSettings.voters(entries.length);
+        int voters = lineup.voters();
         return 2
                         * IntStream.range(0, voters)
                                 .filter(node -> live(node).isPresent())
@@ -162,14 +172,21 @@ final class Roster {
 
     /** Returns the median of the live voters' clocks, once a majority of them is heard. */
     OptionalLong clusterTime() {
-        long[] offsets = IntStream.range(0, EngineSettings.voters(entries.length))
+        long[] offsets = IntStream.range(0, lineup.voters())
                 .filter(node -> live(node).isPresent())
-                .mapToLong(node -> entries[node].clockOffset)
+                .mapToLong(node -> entry(node).clockOffset)
                 .sorted()
                 .toArray();
         return hearsMajorityOfVoters()
                 ? OptionalLong.of(fibers.now() + offsets[(offsets.length - 1) / 2])
                 : OptionalLong.empty();
+    }
+
+    private Entry entry(int node) {
+        while (entries.size() <= node) {
+            entries.add(new Entry(fibers.now()));
+        }
+        return entries.get(node);
     }
 
     private static final class Entry {
@@ -183,9 +200,8 @@ final class Roster {
         int complainingRounds;
         boolean down;
 
-        Entry(long heardAt, int silentRounds) {
+        Entry(long heardAt) {
             this.heardAt = heardAt;
-            this.silentRounds = silentRounds;
         }
     }
 }

@@ -1,7 +1,9 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.protocol.Report;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Finds the nodes that answer, but are so slow that the cluster is better off without them.
@@ -23,16 +25,16 @@ final class SlowNodes {
     private static final int FORGET_AFTER_ROUNDS = 2_400;
 
     private final Roster roster;
-    private final boolean[] wasSlow;
-    private final int[] waitedRounds;
+
+    /** The nodes that were slow in the last round. */
+    private Map<Integer, Integer> waitedRoundsOfSlow = new HashMap<>();
+
     private long usualMillis = MIN_USUAL_MILLIS;
     private int recentDrops;
     private long lastDropRound;
 
-    SlowNodes(Roster roster, int nodes) {
+    SlowNodes(Roster roster) {
         this.roster = roster;
-        this.wasSlow = new boolean[nodes];
-        this.waitedRounds = new int[nodes];
     }
 
     /** Compares the nodes anew. {@code windowsWait} says that a window is being run, or is due and not published. */
@@ -45,33 +47,38 @@ final class SlowNodes {
                 .toArray();
         // The upper median, so that fewer than half of the nodes can be slow.
         usualMillis = Math.max(MIN_USUAL_MILLIS, sorted.length == 0 ? 0 : sorted[sorted.length / 2]);
-        for (int node = 0; node < wasSlow.length; node++) {
-            wasSlow[node] = isSlow(node);
-            waitedRounds[node] = wasSlow[node] && windowsWait ? waitedRounds[node] + 1 : 0;
-        }
+        waitedRoundsOfSlow = roster.nodes()
+                .filter(this::isSlow)
+                .boxed()
+                .collect(Collectors.toMap(node -> node, node -> windowsWait ? waitedRounds(node) + 1 : 0));
         if (roster.round() - lastDropRound > FORGET_AFTER_ROUNDS + roundsBeforeDrop()) {
             recentDrops = 0;
         }
     }
 
     boolean isSlow(int node) {
+        boolean wasSlow = waitedRoundsOfSlow.containsKey(node);
         // A slow node must get well below the limit again, or one near it would come and go.
-        long limitMillis = usualMillis * (wasSlow[node] ? SLOW_FACTOR / 2 : SLOW_FACTOR);
+        long limitMillis = usualMillis * (wasSlow ? SLOW_FACTOR / 2 : SLOW_FACTOR);
         return roster.live(node)
                 .map(report -> report.standardWorkMillis() > limitMillis)
-                .orElse(wasSlow[node]);
+                .orElse(wasSlow);
     }
 
     /** Tells whether windows have waited for so long, while a node was slow, that it should lose its work. */
     boolean holdsUpWindows(int node) {
-        return waitedRounds[node] >= roundsBeforeDrop();
+        return waitedRounds(node) >= roundsBeforeDrop();
     }
 
     /** Doubles the wait before the next drop, in case slowness follows the partitions, as a full heap would. */
     void noteDrop() {
         recentDrops++;
         lastDropRound = roster.round();
-        Arrays.fill(waitedRounds, 0);
+        waitedRoundsOfSlow.replaceAll((_, _) -> 0);
+    }
+
+    private int waitedRounds(int node) {
+        return waitedRoundsOfSlow.getOrDefault(node, 0);
     }
 
     private int roundsBeforeDrop() {

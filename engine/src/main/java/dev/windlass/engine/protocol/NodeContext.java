@@ -6,6 +6,7 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Storage;
 import dev.windlass.engine.loop.Catalog;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.wire.Rpc;
 
@@ -21,12 +22,16 @@ public record NodeContext(
         ClusterView view,
         Router router) {
     public static NodeContext create(int id, EngineSettings settings, Tuning tuning, JobPlan job, Platform platform) {
-        Fibers fibers = new Fibers(platform.scheduler(), settings.nodes());
+        Fibers fibers = new Fibers(platform.scheduler(), platform.lineup().get().count());
         Rpc rpc = new Rpc(
                 id, fibers, platform.network(), platform.scheduler().random().nextLong());
         ClusterView view = new ClusterView(fibers, Shape.of(settings, job), settings.clock());
         return new NodeContext(
                 id, settings, tuning, Catalog.of(job), platform, fibers, rpc, view, new Router(fibers, rpc, view));
+    }
+
+    public Lineup lineup() {
+        return platform.lineup().get();
     }
 
     public Storage storage() {

@@ -7,6 +7,7 @@ import java.lang.reflect.ParameterizedType;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -125,6 +126,11 @@ public final class Rpc {
     /** Returns the nodes that this one has needed, and has been unable to reach for some seconds. */
     public int[] unreachableNodes() {
         return reachability.unreachableNodes();
+    }
+
+    /** Stops asking after nodes that are gone for good. */
+    public void stopDoubting(Set<Integer> gone) {
+        gone.forEach(reachability::heardFrom);
     }
 
     private void send(int node, Network.Lane lane, Envelope envelope) {

@@ -96,6 +96,7 @@ public final class Worker {
         if (!view.hear(sender, directive)) {
             return;
         }
+        node.rpc().stopDoubting(node.lineup().retired());
         NavigableSet<Integer> avoided = new TreeSet<>();
         IntStream.concat(
                         Arrays.stream(directive.downNodes()),

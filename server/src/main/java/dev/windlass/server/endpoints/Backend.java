@@ -2,6 +2,7 @@ package dev.windlass.server.endpoints;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.RingReader;
@@ -20,7 +21,6 @@ import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.text.Numbers;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The node behind the endpoints. HTTP is served from the start, so that a node can say why it is not up yet. */
@@ -29,12 +29,13 @@ public final class Backend {
             "This node is starting: it opens its data and waits for a majority of the voters";
 
     private final NodeConfig node;
-    private final EngineSettings settings;
+    private volatile EngineSettings settings;
     private final JobSpec job;
     private final JobPlan plan;
     private final Metrics metrics = new Metrics();
     private volatile @Nullable Engine engine;
     private volatile @Nullable Backups backups;
+    private volatile @Nullable Resizer resizer;
     private volatile @Nullable Services services;
 
     public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
@@ -56,6 +57,15 @@ public final class Backend {
 
     public void attach(Services opened) {
         services = opened;
+    }
+
+    public void attach(Resizer started) {
+        resizer = started;
+    }
+
+    /** A node that joins learns only from its cluster how many partitions there are. */
+    public void attach(EngineSettings agreed) {
+        settings = agreed;
     }
 
     public Metrics metrics() {
@@ -104,6 +114,10 @@ public final class Backend {
                 backups == null ? 0 : backups().firstWindow());
     }
 
+    Resizer resizer() {
+        return onceStarted(resizer);
+    }
+
     Services services() {
         requireComponents();
         return onceStarted(services);
@@ -127,7 +141,9 @@ public final class Backend {
         if (engine != null) {
             return engine().status();
         }
-        List<NodeStatus> nodes = IntStream.range(0, settings.nodes())
+        List<NodeStatus> nodes = node.known()
+                .lineup()
+                .nodes()
                 .mapToObj(id -> id == node.id()
                         ? new NodeStatus(id, NodeState.RECOVERING, 0, "starting")
                         : new NodeStatus(id, NodeState.UNKNOWN, 0, ""))

@@ -1,5 +1,6 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.cluster.NodeAddress;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
@@ -13,6 +14,7 @@ import dev.windlass.server.metrics.Metrics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows how the cluster is doing, and drives its clock. */
@@ -63,7 +65,7 @@ record Control(Backend backend) {
                 backend.node().id(),
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),
-                cluster.nodes().stream().map(this::member).toList()));
+                cluster.nodes().stream().flatMap(this::member).toList()));
     }
 
     void metrics(Call call, Reply reply) throws IOException {
@@ -85,12 +87,11 @@ record Control(Backend backend) {
         reply.json(Map.of("mode", mode));
     }
 
-    private Member member(NodeStatus node) {
-        String url = backend.node()
-                .nodes()
-                .get(node.id())
-                .url(backend.node().tls().isPresent())
-                .toString();
-        return new Member(node.id(), node.state(), url, node.partitions(), node.detail());
+    /** The coordinator's list of nodes may differ from this node's for a moment. */
+    private Stream<Member> member(NodeStatus node) {
+        return Stream.of(backend.node().known().list().addressOf(node.id()))
+                .filter(address -> !address.equals(NodeAddress.NONE))
+                .map(address -> address.url(backend.node().tls().isPresent()).toString())
+                .map(url -> new Member(node.id(), node.state(), url, node.partitions(), node.detail()));
     }
 }

@@ -6,6 +6,7 @@ import static dev.windlass.server.http.Access.INGEST;
 import static dev.windlass.server.http.Access.PUBLIC;
 import static dev.windlass.server.http.Access.READ;
 
+import dev.windlass.cluster.resize.RefusedStep;
 import dev.windlass.engine.EngineException;
 import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Lane;
@@ -58,6 +59,7 @@ public final class Routes {
         Jobs jobs = new Jobs(backend);
         Exports export = new Exports(backend);
         Hubs hubs = new Hubs(backend);
+        Resizing resizing = new Resizing(backend);
         Watching watching = new Watching(backend);
         BackupParts backup = new BackupParts(backend);
         return List.of(
@@ -77,6 +79,12 @@ public final class Routes {
                 new Route("DELETE", "/v1/holds/{name}", INGEST, controls, withProblems(holding::release)),
                 post("/v1/clock", ADMIN, controls, control::clock),
                 get("/v1/status", ANY_ROLE, controls, control::status),
+                get("/v1/nodes", ANY_ROLE, controls, resizing::list),
+                post("/v1/nodes/add", ADMIN, controls, resizing::add),
+                post("/v1/nodes/retire", ADMIN, controls, resizing::retire),
+                post("/v1/nodes/replace", ADMIN, controls, resizing::replace),
+                post("/v1/nodes/cancel", ADMIN, controls, resizing::cancel),
+                post("/v1/nodes/restart", ADMIN, controls, resizing::restart),
                 get("/v1/windows/latest", ANY_ROLE, waits, windows::latest),
                 get("/v1/windows/{window}", ANY_ROLE, waits, windows::numbered),
                 get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream),
@@ -121,6 +129,8 @@ public final class Routes {
                 endpoint.answer(call, reply);
             } catch (EngineException e) {
                 throw new Problem(statusFor(e.reason()), String.valueOf(e.getMessage()));
+            } catch (RefusedStep e) {
+                throw new Problem(409, String.valueOf(e.getMessage()));
             } catch (ListFullException e) {
                 throw new Problem(413, String.valueOf(e.getMessage()));
             }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.eclipse.jetty.server.Request;
 import tools.jackson.core.JsonParser;
@@ -72,17 +73,24 @@ public final class Call {
 
     /** Reads a body that is a JSON object, and returns what {@code reader} makes of the value of one field. */
     public <T> T jsonField(String name, Function<JsonParser, T> reader) {
+        List<T> found = new ArrayList<>();
+        jsonFields((field, value) -> {
+            if (field.equals(name)) {
+                found.add(reader.apply(value));
+            }
+        });
+        return found.stream().findFirst().orElseThrow(() -> Problem.badRequest("The body needs the field " + name));
+    }
+
+    /** Reads a body that is a JSON object, and hands over each field's name with the parser on its value. */
+    public void jsonFields(BiConsumer<String, JsonParser> fields) {
         byte[] body = body(JSON_MEMORY_FACTOR);
         visit.onJsonBody(body);
-        return Problem.onBadInput(() -> {
-            List<T> found = new ArrayList<>();
-            Json.readObject(body, 0, body.length, (field, value) -> {
-                if (field.equals(name)) {
-                    found.add(reader.apply(value));
-                }
-            });
-            return found.stream().findFirst().orElseThrow(() -> Problem.badRequest("The body needs the field " + name));
-        });
+        try {
+            Json.readObject(body, 0, body.length, fields);
+        } catch (IllegalArgumentException e) {
+            throw Problem.badRequest(String.valueOf(e.getMessage()));
+        }
     }
 
     /** Counts memory against the route's {@link Lane} until the request ends, or refuses the request. */

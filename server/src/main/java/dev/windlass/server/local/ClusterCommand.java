@@ -1,18 +1,19 @@
 package dev.windlass.server.local;
 
+import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.disk.NodeListFile;
 import dev.windlass.server.CommandFailure;
-import dev.windlass.server.node.NodeCommand;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.node.SettingsOptions;
+import dev.windlass.server.text.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +35,7 @@ public final class ClusterCommand implements Callable<Integer> {
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds the nodes' data and logs.")
     private Path data;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to run. Fixed. Default: 5.")
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to begin with. Default: 5.")
     private @Nullable Integer nodes;
 
     @Option(
@@ -55,10 +56,14 @@ public final class ClusterCommand implements Callable<Integer> {
         DurableFiles.createDirectories(directory.root());
         try (PidFile _ = PidFile.claim(directory.supervisorPidFile(), "The cluster in " + directory.root())) {
             Optional<Settings> stored = directory.readSettings();
-            Settings settings = CommandFailure.onBadInput(() -> settings(stored));
+            Optional<NodeList> agreed = new NodeListFile(directory.root()).read();
+            Settings settings = CommandFailure.onBadInput(() -> settings(stored, agreed));
             // Before the settings are stored, so that a mistake in the job's name does not become the cluster's.
             settings.job().load();
-            int firstPort = port != null ? port : directory.readFirstPort().orElse(NodeCommand.DEFAULT_PORT);
+            int firstPort = port != null ? port : directory.readFirstPort().orElse(Addresses.DEFAULT_PORT);
+            if (agreed.isPresent() && firstPort != directory.readFirstPort().orElse(firstPort)) {
+                throw new CommandFailure("This cluster's nodes have been changed, and since then it keeps its ports");
+            }
             LocalCluster cluster = new LocalCluster(
                     directory,
                     settings,
@@ -68,17 +73,19 @@ public final class ClusterCommand implements Callable<Integer> {
             cluster.start();
             System.err.printf(
                     "windlass: %s %d node(s), listed in %s. Ctrl-C stops them.%n",
-                    stored.isPresent() ? "resuming" : "starting", settings.nodes(), directory.listing());
+                    stored.isPresent() ? "resuming" : "starting", cluster.urls().size(), directory.listing());
             if (cluster.awaitReady()) {
                 System.out.println("Ready at " + cluster.urls().getFirst());
             }
-            new CountDownLatch(1).await();
+            cluster.supervise();
         }
         return 0;
     }
 
-    private Settings settings(Optional<Settings> stored) {
-        return stored.map(old -> options.forResuming(old, Objects.requireNonNullElse(nodes, old.nodes())))
+    private Settings settings(Optional<Settings> stored, Optional<NodeList> agreed) {
+        Optional<Integer> otherSize = Optional.ofNullable(nodes)
+                .filter(size -> agreed.isEmpty() || agreed.get().lineup().count() != size);
+        return stored.map(old -> options.forResuming(old, otherSize.orElse(old.nodes())))
                 .orElseGet(() -> options.forNewCluster(Objects.requireNonNullElse(nodes, DEFAULT_NODES)));
     }
 }

@@ -23,16 +23,26 @@ record ClusterDirectory(Path root) {
         root = root.toAbsolutePath().normalize();
     }
 
-    Path data(int node) {
-        return root.resolve("node-" + node);
+    Path data(String node) {
+        return root.resolve(node);
     }
 
-    Path log(int node) {
-        return root.resolve("logs", "node-" + node + ".log");
+    Path log(String node) {
+        return root.resolve("logs", node + ".log");
     }
 
-    Path pidFile(int node) {
-        return root.resolve("run", "node-" + node + ".pid");
+    Path pidFile(String node) {
+        return root.resolve("run", node + ".pid");
+    }
+
+    /** Returns the pid file of every node that there has been. */
+    List<Path> nodePidFiles() throws IOException {
+        Path run = root.resolve("run");
+        return Files.notExists(run)
+                ? List.of()
+                : DurableFiles.list(run).stream()
+                        .filter(file -> file.getFileName().toString().matches("node-.*\\.pid"))
+                        .toList();
     }
 
     Path supervisorPidFile() {

@@ -10,8 +10,8 @@ import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.server.CommandFailure;
-import dev.windlass.server.node.NodeCommand;
 import dev.windlass.server.node.Settings;
+import dev.windlass.server.text.Addresses;
 import dev.windlass.traffic.Link;
 import dev.windlass.traffic.Traffic;
 import dev.windlass.traffic.TrafficWindow;
@@ -127,7 +127,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     private static int freePorts() {
         return IntStream.range(0, PORT_RANGES_TO_TRY)
-                .map(range -> NodeCommand.DEFAULT_PORT + range * NODES * Port.PER_NODE)
+                .map(range -> Addresses.DEFAULT_PORT + range * NODES * Port.PER_NODE)
                 .filter(first -> LocalCluster.findBusyPort(NODES, first).isEmpty())
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("No free ports were found: name some with --port"));

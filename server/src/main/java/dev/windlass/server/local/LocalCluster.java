@@ -5,12 +5,16 @@ import dev.windlass.client.Login;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.cluster.Departure;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
+import dev.windlass.cluster.RareLog;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.local.ClusterDirectory.NodeEntry;
+import dev.windlass.server.local.LocalNodes.Node;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.security.Credentials;
@@ -25,18 +29,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
-/** The processes of a cluster on loopback. It starts each once, and restarts none. */
+/** The processes of a cluster on loopback. It starts each once, and again only if it asks for that. */
 final class LocalCluster {
     @FunctionalInterface
     interface LastStep {
         void run() throws IOException;
     }
 
+    private record Started(Process process, List<String> command) {}
+
+    private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(250);
     private static final Duration READY_POLL = Duration.ofMillis(100);
 
     /** A process with a lower status has ended by its own choice, and has logged why. */
@@ -44,21 +54,28 @@ final class LocalCluster {
 
     private final ClusterDirectory directory;
     private final Settings settings;
-    private final List<NodeAddress> addresses;
     private final boolean secure;
-    private final List<Process> started = new ArrayList<>();
+    private final Map<Node, Started> started = new HashMap<>();
+    private final RareLog complaints = new RareLog(LoggerFactory.getLogger(LocalCluster.class));
+    private List<Node> listed = List.of();
+    private volatile LocalNodes nodes;
     private volatile boolean stopped;
 
     LocalCluster(ClusterDirectory directory, Settings settings, int firstPort, boolean secure) {
         this.directory = directory;
         this.settings = settings;
         this.secure = secure;
-        this.addresses = CommandFailure.onBadInput(() -> addresses(settings.nodes(), firstPort));
+        NodeList first = CommandFailure.onBadInput(() -> firstList(settings.nodes(), firstPort));
+        this.nodes = new LocalNodes(directory, first, first);
     }
 
     /** Returns a port that a cluster would need and cannot have, with the reason. */
     static Optional<String> findBusyPort(int nodes, int firstPort) {
-        for (NodeAddress node : addresses(nodes, firstPort)) {
+        return findBusyPort(firstList(nodes, firstPort).addresses());
+    }
+
+    private static Optional<String> findBusyPort(List<NodeAddress> addresses) {
+        for (NodeAddress node : addresses) {
             for (Port port : Port.values()) {
                 try (ServerSocket probe = new ServerSocket()) {
                     probe.bind(new InetSocketAddress(node.host(), node.port(port)));
@@ -71,7 +88,7 @@ final class LocalCluster {
     }
 
     List<URI> urls() {
-        return addresses.stream().map(node -> node.url(secure)).toList();
+        return nodes.members().stream().map(node -> node.address().url(secure)).toList();
     }
 
     /** Starts the nodes and lists them in {@code cluster.json}. The caller holds the supervisor's pid file. */
@@ -82,23 +99,30 @@ final class LocalCluster {
         // A supervisor that was killed has left its nodes behind.
         killNodes();
         Files.deleteIfExists(directory.listing());
-        int firstPort = addresses.getFirst().basePort();
-        Optional<String> busy = findBusyPort(settings.nodes(), firstPort);
+        nodes = nodes.refreshed();
+        int firstPort = nodes.first().addressOf(0).basePort();
+        Optional<String> busy =
+                findBusyPort(nodes.members().stream().map(Node::address).toList());
         if (busy.isPresent()) {
             throw new CommandFailure("Cannot listen on %s. The nodes take ports %d to %d: choose others with --port."
                     .formatted(busy.get(), firstPort, firstPort + settings.nodes() * Port.PER_NODE - 1));
         }
-        DurableFiles.createDirectories(directory.log(0).resolveSibling(""));
+        DurableFiles.createDirectories(directory.log("any").resolveSibling(""));
         directory.writeSettings(settings);
         directory.writeFirstPort(firstPort);
         if (secure) {
-            directory.credentials().issue(List.of(host()), List.of(), Duration.ofDays(Credentials.DEFAULT_DAYS));
+            directory.credentials().issue(List.of(nodes.host()), List.of(), Duration.ofDays(Credentials.DEFAULT_DAYS));
         }
-        List<NodeEntry> entries = new ArrayList<>();
-        for (int id = 0; id < settings.nodes(); id++) {
-            entries.add(startNode(id));
+        startMissingNodes();
+        writeListing();
+    }
+
+    /** Follows the cluster's changes of its nodes, until this JVM ends. */
+    void supervise() throws InterruptedException {
+        while (true) {
+            followChanges();
+            Thread.sleep(SUPERVISION_INTERVAL);
         }
-        directory.writeListing(entries);
     }
 
     /** Waits until all nodes are up and take links, and returns true, or until one has ended, and returns false. */
@@ -107,7 +131,8 @@ final class LocalCluster {
                 ClientOptions.defaults().withPatience(READY_POLL).withLogin(Login.toLocalCluster(directory.root()));
         try (WindlassClient client = new WindlassClient(urls(), options)) {
             while (!isReady(client)) {
-                if (!started.stream().allMatch(Process::isAlive)) {
+                followChanges();
+                if (!nodes.members().stream().allMatch(this::isAlive)) {
                     return false;
                 }
                 Thread.sleep(READY_POLL);
@@ -134,8 +159,12 @@ final class LocalCluster {
     }
 
     /** Tells whether the process that was started for a node is still running. */
-    synchronized boolean isAlive(int node) {
-        return started.get(node).isAlive();
+    boolean isAlive(int node) {
+        return isAlive(nodes.members().get(node));
+    }
+
+    private synchronized boolean isAlive(Node node) {
+        return started.containsKey(node) && started.get(node).process().isAlive();
     }
 
     private static boolean isReady(WindlassClient client) {
@@ -151,30 +180,85 @@ final class LocalCluster {
         }
     }
 
-    private NodeEntry startNode(int id) throws IOException {
-        List<String> command = command(id);
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(Redirect.appendTo(directory.log(id).toFile()))
-                .start();
-        started.add(process);
-        var _ = process.onExit().thenRun(() -> reportEnd(id, process.exitValue()));
-        return new NodeEntry(
-                id,
-                process.pid(),
-                urls().get(id).toString(),
-                directory.data(id).toString(),
-                directory.log(id).toString(),
-                command);
-    }
-
-    private void reportEnd(int id, int status) {
+    private synchronized void followChanges() {
         if (stopped) {
             return;
         }
-        System.err.printf("windlass: node %d ended with status %d. Its log is %s%n", id, status, directory.log(id));
+        try {
+            LocalNodes before = nodes;
+            nodes = nodes.refreshed();
+            forgetLeavers(before);
+            started.values().removeIf(node -> hasAskedForRestart(node.process()));
+            if (startMissingNodes() || !nodes.members().equals(listed)) {
+                writeListing();
+            }
+        } catch (IOException e) {
+            complaints.warn("Could not follow a change of the nodes: " + e);
+        }
+    }
+
+    /** A member that leaves ends by itself, but a newcomer whose step is cancelled would wait for ever. */
+    private void forgetLeavers(LocalNodes before) throws IOException {
+        List<Node> staying = nodes.membersAndNewcomers();
+        for (Node node : before.membersAndNewcomers()) {
+            Started gone = staying.contains(node) ? null : started.remove(node);
+            if (gone != null && !before.members().contains(node)) {
+                gone.process().destroyForcibly().onExit().join();
+                DurableFiles.deleteTree(directory.data(node.name()));
+            }
+        }
+    }
+
+    private static boolean hasAskedForRestart(Process process) {
+        return !process.isAlive() && process.exitValue() == Departure.START_AGAIN;
+    }
+
+    /** Tells whether there were any. */
+    private boolean startMissingNodes() throws IOException {
+        List<Node> missing = nodes.membersAndNewcomers().stream()
+                .filter(node -> !started.containsKey(node))
+                .toList();
+        for (Node node : missing) {
+            List<String> command = command(node);
+            Process process = new ProcessBuilder(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(Redirect.appendTo(directory.log(node.name()).toFile()))
+                    .start();
+            started.put(node, new Started(process, command));
+            var _ = process.onExit().thenRun(() -> reportEnd(node, process.exitValue()));
+        }
+        return !missing.isEmpty();
+    }
+
+    private void writeListing() throws IOException {
+        List<NodeEntry> entries = new ArrayList<>();
+        for (Node node : nodes.members()) {
+            Started last = Objects.requireNonNull(started.get(node));
+            // Another tool may have started the node again.
+            long pid = last.process().isAlive()
+                    ? last.process().pid()
+                    : PidFile.lastOwner(directory.pidFile(node.name()))
+                            .orElse(last.process().pid());
+            entries.add(new NodeEntry(
+                    node.id(),
+                    pid,
+                    node.address().url(secure).toString(),
+                    directory.data(node.name()).toString(),
+                    directory.log(node.name()).toString(),
+                    last.command()));
+        }
+        directory.writeListing(entries);
+        listed = nodes.members();
+    }
+
+    private void reportEnd(Node node, int status) {
+        if (stopped) {
+            return;
+        }
+        Path log = directory.log(node.name());
+        System.err.printf("windlass: node %d ended with status %d. Its log is %s%n", node.id(), status, log);
         if (status < FIRST_SIGNAL_STATUS) {
-            try (Stream<String> lines = Files.lines(directory.log(id))) {
+            try (Stream<String> lines = Files.lines(log)) {
                 lines.filter(line -> !line.startsWith("\t"))
                         .reduce((_, later) -> later)
                         .ifPresent(last -> System.err.println("  " + last));
@@ -184,36 +268,33 @@ final class LocalCluster {
         }
     }
 
-    private List<String> command(int id) {
-        String nodes =
-                addresses.stream().map(node -> node.hostAndPort(Port.HTTP)).collect(Collectors.joining(","));
-        List<String> command = new ArrayList<>(NodeJvm.command(settings.nodes()));
-        command.addAll(List.of("node", "--id", Integer.toString(id), "--nodes", nodes));
-        command.addAll(List.of("--data", directory.data(id).toString()));
-        command.addAll(List.of("--log", directory.log(id).toString()));
-        command.addAll(List.of("--pid-file", directory.pidFile(id).toString()));
+    private List<String> command(Node node) {
+        String list = NodeAddress.join(nodes.startingList(node), Port.HTTP);
+        List<String> command =
+                new ArrayList<>(NodeJvm.command(nodes.membersAndNewcomers().size()));
+        command.addAll(List.of("node", "--id", Integer.toString(node.id()), "--nodes", list));
+        command.addAll(List.of("--data", directory.data(node.name()).toString()));
+        command.addAll(List.of("--log", directory.log(node.name()).toString()));
+        command.addAll(List.of("--pid-file", directory.pidFile(node.name()).toString()));
         if (secure) {
             command.addAll(List.of(
-                    "--credentials", directory.credentials().folderOf(host()).toString()));
+                    "--credentials",
+                    directory.credentials().folderOf(nodes.host()).toString()));
         }
         command.addAll(settings.arguments());
         return command;
     }
 
-    private String host() {
-        return addresses.getFirst().host();
-    }
-
     /** Uses SIGKILL, which also ends a paused process. A node has nothing to save first. */
     private synchronized void killNodes() throws IOException {
-        started.forEach(Process::destroyForcibly);
-        started.forEach(process -> process.onExit().join());
-        for (int id = 0; id < settings.nodes(); id++) {
-            PidFile.killOwner(directory.pidFile(id));
+        started.values().forEach(node -> node.process().destroyForcibly());
+        started.values().forEach(node -> node.process().onExit().join());
+        for (Path pidFile : directory.nodePidFiles()) {
+            PidFile.killOwner(pidFile);
         }
     }
 
-    private static List<NodeAddress> addresses(int nodes, int firstPort) {
-        return NodeConfig.onLoopback(0, nodes, firstPort, Path.of("")).nodes();
+    private static NodeList firstList(int nodes, int firstPort) {
+        return NodeConfig.onLoopback(0, nodes, firstPort, Path.of("")).known().list();
     }
 }

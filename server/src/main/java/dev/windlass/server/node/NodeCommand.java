@@ -8,9 +8,11 @@ import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
+import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.endpoints.Backend;
@@ -20,7 +22,6 @@ import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.security.NodeSecurity;
-import dev.windlass.server.text.Numbers;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -29,12 +30,15 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -46,7 +50,8 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node of a cluster.", sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required options.
 public final class NodeCommand implements Callable<Integer> {
-    public static final int DEFAULT_PORT = 7400;
+    /** Lets a node that is leaving answer the call that told it so. */
+    private static final Duration FAREWELL = Duration.ofMillis(500);
 
     /** The engine's control code runs on virtual threads, which must not all wait for one carrier on a small machine. */
     private static final int MIN_CARRIERS = 4;
@@ -63,7 +68,8 @@ public final class NodeCommand implements Callable<Integer> {
             required = true,
             split = ",",
             paramLabel = "HOST[:PORT]",
-            description = "All nodes, in the same order everywhere. Each takes 10 ports from PORT. Default PORT: 7400.")
+            description =
+                    "All nodes by id, with - for a retired one. Each takes 10 ports from PORT. Default PORT: 7400.")
     private List<NodeAddress> nodes;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds all that this node stores.")
@@ -112,14 +118,6 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     private SettingsOptions options = new SettingsOptions();
 
-    /** Reads {@code host} or {@code host:port}. */
-    public static NodeAddress parseAddress(String text) {
-        String[] parts = text.strip().split(":", 2);
-        return new NodeAddress(
-                parts[0],
-                parts.length == 1 ? DEFAULT_PORT : Numbers.between(1, 65_535).apply(parts[1]));
-    }
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         NodeConfig plain = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
@@ -130,6 +128,7 @@ public final class NodeCommand implements Callable<Integer> {
                 : Optional.of(new NodeSecurity(credentials, plain.self().host()));
         NodeConfig config = new NodeConfig(id, nodes, data, bind, security.map(NodeSecurity::tls));
         try (PidFile _ = pidFile == null ? null : PidFile.claim(pidFile, "Node " + id)) {
+            endOnDeparture(config, System.err);
             if (log != null) {
                 Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
                 System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
@@ -145,12 +144,14 @@ public final class NodeCommand implements Callable<Integer> {
         VirtualThreadSchedulerMXBean carriers = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
         carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
 
-        EngineSettings engineSettings = settings.forEngine();
         JobPlan plan = settings.job().load();
-        Backend backend = new Backend(config, engineSettings, settings.job(), plan);
+        Backend backend = new Backend(config, settings.forEngine(), settings.job(), plan);
         serveHttp(config, backend, security);
-        Platform platform = ClusterPlatform.start(config).platform();
-        settings.requireCompatibleWith(SettingsRegister.firstSettings(platform.metadata(), settings));
+        ClusterPlatform cluster = ClusterPlatform.start(config, metadata -> agree(config, settings, metadata));
+        Platform platform = cluster.platform();
+        EngineSettings engineSettings =
+                agree(config, settings, platform.metadata()).forEngine();
+        backend.attach(engineSettings);
         if (security.isPresent()) {
             security.get().start(platform.metadata(), data.resolve("audit"));
         }
@@ -158,7 +159,32 @@ public final class NodeCommand implements Callable<Integer> {
         Tuning tuning = Tuning.defaults().withGridFromNodes(gridFromNodes).withCutEverySupersteps(cutEverySupersteps);
         Node node = Node.start(id, engineSettings, tuning, plan, platform);
         backend.attach(node.backups());
+        backend.attach(Resizer.start(config, cluster.nodeRegister(), node::status));
         backend.attach(node);
+    }
+
+    /** Returns this node's settings, if they suit its cluster. Their defaults follow the size that it was created with. */
+    private Settings agree(NodeConfig config, Settings own, Metadata metadata) throws InterruptedException {
+        Settings created = SettingsRegister.firstSettings(metadata, own);
+        Settings settings = config.known().list().version() == 0 ? own : options.forNewCluster(created.nodes());
+        settings.requireCompatibleWith(created);
+        return settings;
+    }
+
+    /** The node may be waiting anywhere in its start by then, so the process is ended from outside. */
+    private void endOnDeparture(NodeConfig config, PrintStream console) {
+        var _ = config.known()
+                .departure()
+                .thenAcceptAsync(
+                        departure -> {
+                            String message = "Node " + id + " stops, because " + departure.reason();
+                            LoggerFactory.getLogger(NodeCommand.class).warn(message);
+                            if (log != null) {
+                                console.println("windlass: " + message);
+                            }
+                            Runtime.getRuntime().halt(departure.exitStatus());
+                        },
+                        CompletableFuture.delayedExecutor(FAREWELL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
     }
 
     private void serveHttp(NodeConfig config, Backend backend, Optional<NodeSecurity> security) {

@@ -12,6 +12,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -38,6 +39,12 @@ public final class PidFile implements AutoCloseable {
         }
         channel.truncate(0).write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(US_ASCII)));
         return new PidFile(channel);
+    }
+
+    /** Returns the id of the other process that has last claimed a file. */
+    public static OptionalLong lastOwner(Path file) throws IOException {
+        String pid = Files.exists(file) ? Files.readString(file, US_ASCII).strip() : "";
+        return pid.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(pid));
     }
 
     /** Kills the other process that has claimed a file, if it is still alive, and returns once it has let go. */

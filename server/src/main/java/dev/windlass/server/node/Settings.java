@@ -1,5 +1,6 @@
 package dev.windlass.server.node;
 
+import dev.windlass.cluster.NodeList;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
@@ -34,14 +35,13 @@ public record Settings(
         long keptLinkWindows) {
 
     private static final int FORMAT_VERSION = 2;
-    private static final int MAX_NODES = 6_000;
 
     private record Stored(int version, Settings settings) {}
 
     /** Returns the defaults for everything but the arguments. */
     public static Settings of(int nodes, Duration window, Duration grace, ComponentsJob job) {
-        if (nodes < 1 || nodes > MAX_NODES) {
-            throw new IllegalArgumentException("A cluster has 1 to " + MAX_NODES + " nodes, not " + nodes);
+        if (nodes < 1 || nodes > NodeList.MAX_NODES) {
+            throw new IllegalArgumentException("A cluster has 1 to " + NodeList.MAX_NODES + " nodes, not " + nodes);
         }
         EngineSettings engine = EngineSettings.of(nodes, window, grace, ClockMode.WALL);
         return new Settings(
@@ -171,11 +171,14 @@ public record Settings(
     private static void requireSame(String option, Object created, Object wanted) {
         if (!created.equals(wanted)) {
             throw new CommandFailure("This cluster was created with %s %s, which cannot be changed to %s%s"
-                    .formatted(
-                            option,
-                            created,
-                            wanted,
-                            wanted.equals("wall") ? " by an option: POST /v1/clock does that" : ""));
+                    .formatted(option, created, wanted, otherWay(option, wanted)));
         }
+    }
+
+    private static String otherWay(String option, Object wanted) {
+        if (option.equals("--nodes")) {
+            return " by an option: 'windlass nodes' does that";
+        }
+        return wanted.equals("wall") ? " by an option: POST /v1/clock does that" : "";
     }
 }

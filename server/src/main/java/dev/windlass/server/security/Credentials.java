@@ -3,7 +3,7 @@ package dev.windlass.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.cluster.disk.DurableFiles;
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.server.text.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The folder that holds a cluster's authority, its first tokens, and a folder to copy to each host. */
@@ -27,8 +26,6 @@ public record Credentials(Path root) {
     static final String FIRST_TOKENS = "first-tokens.json";
     static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
-
-    private static final Pattern HOST = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}");
 
     public Path authorityFile() {
         return root.resolve(AUTHORITY);
@@ -44,7 +41,7 @@ public record Credentials(Path root) {
      * @param sharedNames further names by which clients call any node
      */
     public void issue(List<String> hosts, List<String> sharedNames, Duration lifetime) throws IOException {
-        Stream.concat(hosts.stream(), sharedNames.stream()).forEach(Credentials::checkHost);
+        Stream.concat(hosts.stream(), sharedNames.stream()).forEach(Addresses::checkHost);
         Files.createDirectories(root, OWNER_ONLY);
         boolean empty = DurableFiles.list(root).isEmpty();
         if (!empty && Files.notExists(authorityFile()) && Files.notExists(keyFile())) {
@@ -110,11 +107,5 @@ public record Credentials(Path root) {
     private static void writeSecret(Path file, String text) throws IOException {
         DurableFiles.replace(file, text.getBytes(UTF_8));
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
-    }
-
-    private static void checkHost(String host) {
-        if (!HOST.matcher(host).matches()) {
-            throw new IllegalArgumentException(Excerpts.quote(host) + " is not a host name or an IPv4 address");
-        }
     }
 }

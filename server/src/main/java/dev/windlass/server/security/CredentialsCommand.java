@@ -52,7 +52,11 @@ public final class CredentialsCommand implements Callable<Integer> {
             throw new CommandFailure("--days must be from 1 to " + MAX_DAYS);
         }
         Credentials credentials = new Credentials(out);
-        List<String> hosts = nodes.stream().map(NodeAddress::host).distinct().toList();
+        List<String> hosts = nodes.stream()
+                .filter(node -> !node.equals(NodeAddress.NONE))
+                .map(NodeAddress::host)
+                .distinct()
+                .toList();
         try {
             credentials.issue(hosts, httpHosts, Duration.ofDays(days));
         } catch (IllegalArgumentException e) {

@@ -88,7 +88,12 @@ class OpenApiIT {
                     if (operation.pattern.startsWith("/v1/stores")) {
                         otherJob.publish(0);
                     }
-                    check(operation.example(), 200, operation.spec.at("/responses/200"));
+                    // These examples name nodes that a lone one does not have. Their 200 is that of the list.
+                    boolean refused = operation.pattern.startsWith("/v1/nodes/") && operation.spec.has("requestBody");
+                    check(
+                            operation.example(),
+                            refused ? 409 : 200,
+                            operation.spec.at(refused ? "/responses/default" : "/responses/200"));
                 }));
     }
 

@@ -116,8 +116,11 @@ final class InternalPorts {
         ByteBuffer request = ByteBuffer.allocate(128);
         switch (port) {
             case ENGINE -> request.put(Greeting.of(caller, node, port));
-            // Asks how far the voter's history reaches.
-            case BOOT_GATE -> request.put(Greeting.of(caller, node, port)).put((byte) 1);
+            // Asks for the list of nodes, and offers none.
+            case BOOT_GATE ->
+                request.put(Greeting.of(caller, node, port))
+                        .put(new byte[] {0, 5, 'L', 'I', 'S', 'T', 'S'})
+                        .putInt(0);
             // Version 2: reads entry 0 of a ledger that does not exist.
             case BOOKIE ->
                 request.putInt(20)

@@ -3,6 +3,7 @@ package dev.windlass.simulation.check;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.simulation.cluster.Cluster;
+import dev.windlass.simulation.platform.Site;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -14,6 +15,7 @@ public final class Clients {
     private static final long PROGRESS_MILLIS = 60_000;
 
     private final EngineSettings settings;
+    private final Site site;
     private final Caller caller;
     private final Watermark watermark;
     private final Audit audit;
@@ -22,6 +24,7 @@ public final class Clients {
 
     public Clients(Cluster cluster) {
         this.settings = cluster.settings();
+        this.site = cluster.site();
         this.caller = new Caller(cluster);
         this.watermark = new Watermark(cluster.world(), settings);
         this.audit = new Audit(settings, cluster.workload());
@@ -78,7 +81,7 @@ public final class Clients {
     public void awaitHealth() {
         expect(
                 "get every node to report full health",
-                () -> IntStream.range(0, settings.nodes()).forEach(node -> insist(_ -> isHealthy(node))));
+                () -> site.lineup().nodes().forEach(node -> insist(_ -> isHealthy(node))));
     }
 
     private boolean isHealthy(int node) {

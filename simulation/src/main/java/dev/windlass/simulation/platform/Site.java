@@ -1,9 +1,11 @@
 package dev.windlass.simulation.platform;
 
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;
+import java.util.Arrays;
 
 /** All that the nodes of one cluster share: machines, a network and the two stores. */
 public final class Site {
@@ -14,6 +16,8 @@ public final class Site {
     private final Quorum quorum;
     private final MetadataStore metadata = new MetadataStore();
     private final LedgerStore ledgers;
+    private final Lineup[] heardLineups;
+    private Lineup lineup;
     private Weather weather = Weather.CALM;
 
     public Site(World world, int nodes) {
@@ -21,6 +25,9 @@ public final class Site {
         this.topology = new Topology(world, nodes);
         this.quorum = new Quorum(world, topology);
         this.ledgers = new LedgerStore(world);
+        this.lineup = Lineup.of(nodes);
+        this.heardLineups = new Lineup[nodes];
+        Arrays.fill(heardLineups, lineup);
         this.wires = new Wires(world, topology);
     }
 
@@ -30,7 +37,8 @@ public final class Site {
                 new SimNetwork(this, process),
                 new SimLedgers(this, process),
                 new SimMetadata(this, process),
-                scratch);
+                scratch,
+                () -> heardLineups[process.node()]);
     }
 
     public World world() {
@@ -51,6 +59,19 @@ public final class Site {
 
     public LedgerStore ledgers() {
         return ledgers;
+    }
+
+    public Lineup lineup() {
+        return lineup;
+    }
+
+    /** Changes which machines are the cluster's nodes. Each hears of that in its own time, within the given limit. */
+    public void setLineup(Lineup next, long maxDelayMillis) {
+        lineup = next;
+        for (int each = 0; each < heardLineups.length; each++) {
+            int node = each;
+            world.after(1_000 * world.random().nextLong(maxDelayMillis + 1), () -> heardLineups[node] = lineup);
+        }
     }
 
     public void setWeather(Weather weather) {

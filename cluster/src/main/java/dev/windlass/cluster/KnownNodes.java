@@ -1,0 +1,133 @@
+package dev.windlass.cluster;
+
+import dev.windlass.engine.platform.Lineup;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The latest {@link NodeList} that one process has heard of, and what it means for that process. */
+public final class KnownNodes {
+    private static final Logger LOG = LoggerFactory.getLogger(KnownNodes.class);
+    private static final long WAIT_MILLIS = 1_000;
+
+    private final int id;
+    private final NodeList configured;
+    private final List<BiConsumer<NodeList, NodeList>> listeners = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Departure> departure = new CompletableFuture<>();
+
+    private volatile NodeList list;
+    private volatile Lineup lineup;
+    private volatile boolean waiting;
+    private volatile boolean served;
+
+    KnownNodes(int id, NodeList configured) {
+        this.id = id;
+        this.configured = configured;
+        this.list = configured;
+        this.lineup = configured.lineup();
+    }
+
+    /** Returns the list that this process was started with. */
+    public NodeList configured() {
+        return configured;
+    }
+
+    public NodeList list() {
+        return list;
+    }
+
+    /** Returns the list once every listener has acted on it. */
+    public synchronized NodeList settledList() {
+        return list;
+    }
+
+    public Lineup lineup() {
+        return lineup;
+    }
+
+    /** Has a listener told of each change, with the lists before and after it, one change at a time. */
+    public void onChange(BiConsumer<NodeList, NodeList> listener) {
+        listeners.add(listener);
+    }
+
+    /**
+     * Takes in a list that has been agreed, if it is newer. A process that joins was started with a list that is not its
+     * cluster's first, so until it has heard one, it takes the cluster's name from that too.
+     */
+    public synchronized void adopt(NodeList heard) {
+        NodeList before = list;
+        if (heard.version() <= before.version() || (before.version() > 0 && heard.cluster() != before.cluster())) {
+            return;
+        }
+        list = heard;
+        lineup = heard.lineup();
+        listeners.forEach(listener -> listener.accept(before, heard));
+        if (heard.is(id, NodeList.State.RETIRED)) {
+            depart(new Departure(Departure.STAY_DOWN, "it has been retired. Its data is no longer needed"));
+        } else if (served && id < heard.size() && !isListed(heard)) {
+            depart(new Departure(
+                    Departure.STAY_DOWN,
+                    "it has been replaced by the node at " + heard.addressOf(id) + ". Its data is no longer needed"));
+        }
+        notifyAll();
+    }
+
+    /** Tells whether a list has this very process's address for its id. */
+    public boolean isListed(NodeList in) {
+        return in.addressOf(id).equals(configured.addressOf(id));
+    }
+
+    /** Notes that this node's disk has been in use, so that a list without it means that it has left, and not yet to come. */
+    void noteServed() {
+        served = true;
+    }
+
+    public boolean hasServed() {
+        return served;
+    }
+
+    /** Blocks until this process is in the list. */
+    synchronized void awaitListed() throws InterruptedException {
+        RareLog progress = RareLog.afterAWhile(LOG);
+        waiting = true;
+        while (!isListed(list)) {
+            progress.info(whyNotListed());
+            wait(WAIT_MILLIS);
+        }
+        waiting = false;
+        noteServed();
+    }
+
+    /** Tells whether this process has been announced, and has passed all checks that come before its admission. */
+    public boolean isWaitingToJoin() {
+        return waiting && isExpected();
+    }
+
+    /** Completes when this process should end. It does no harm by running on for a while. */
+    public CompletableFuture<Departure> departure() {
+        return departure;
+    }
+
+    public void depart(Departure why) {
+        departure.complete(why);
+    }
+
+    private boolean isExpected() {
+        return list.step().newcomers().contains(new NodeList.Newcomer(id, configured.addressOf(id)));
+    }
+
+    private String whyNotListed() {
+        NodeAddress self = configured.addressOf(id);
+        if (isExpected()) {
+            return "Node " + id + " waits to be let in. 'windlass nodes list' shows what for";
+        }
+        return id < list.size()
+                ? "Node %d is at %s, so this process does nothing until 'windlass nodes replace %d %s'"
+                        .formatted(id, list.addressOf(id), id, self)
+                : "The cluster has no node %d, so this process does nothing until 'windlass nodes add %s' gives it that id"
+                        .formatted(id, self);
+    }
+}

@@ -1,0 +1,110 @@
+package dev.windlass.cluster;
+
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.wire.StoredFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One version of a cluster's list of nodes. Version 0 is the one that a node is started with. Later ones are agreed in
+ * the metadata, and each replaces all earlier ones.
+ *
+ * @param cluster names the cluster, and stays as it was in version 0
+ * @param voterChanges how often the voters' number or addresses have changed
+ * @param entries every node that there has ever been, by id
+ * @param step the change that has been announced and has not begun
+ */
+public record NodeList(long cluster, int version, int voterChanges, List<Entry> entries, Step step) {
+    public static final int MAX_NODES = 6_000;
+    public static final StoredFormat<NodeList> FORMAT = new StoredFormat<>("list of nodes", NodeList.class, 1);
+
+    /** Where a node is, and whether it stays. */
+    public record Entry(NodeAddress address, State state) {
+        public static final Entry RETIRED = new Entry(NodeAddress.NONE, State.RETIRED);
+    }
+
+    /** The states follow each other in this order. */
+    public enum State {
+        MEMBER,
+        /** It still runs, but takes no new copies. */
+        RETIRING,
+        RETIRED
+    }
+
+    /** A process that is to have an id, which is either new or taken over from another. */
+    public record Newcomer(int id, NodeAddress address) {}
+
+    /** Nodes that are to come, or to retire. */
+    public record Step(List<Newcomer> newcomers, List<Integer> leavers) {
+        public static final Step NONE = new Step(List.of(), List.of());
+    }
+
+    /** Returns version 0. The voters' addresses name a cluster, since no two can have the same ones at one time. */
+    public static NodeList first(List<NodeAddress> nodes) {
+        NodeAddress.requireSeparatePorts(nodes);
+        List<NodeAddress> voters = nodes.subList(0, EngineSettings.voters(nodes.size()));
+        if (voters.contains(NodeAddress.NONE)) {
+            throw new IllegalArgumentException("The first nodes vote, so none of them can be retired");
+        }
+        long cluster =
+                ((long) NodeAddress.join(voters, Port.ZOOKEEPER_CLIENT).hashCode() << Integer.SIZE) | nodes.size();
+        List<Entry> entries = nodes.stream()
+                .map(address -> address.equals(NodeAddress.NONE) ? Entry.RETIRED : new Entry(address, State.MEMBER))
+                .toList();
+        return new NodeList(cluster, 0, 0, entries, Step.NONE);
+    }
+
+    public int size() {
+        return entries.size();
+    }
+
+    /** Returns a node's address, or {@link NodeAddress#NONE} if it is retired or not in this version. */
+    public NodeAddress addressOf(int node) {
+        return node < size() ? entries.get(node).address() : NodeAddress.NONE;
+    }
+
+    public List<NodeAddress> addresses() {
+        return entries.stream().map(Entry::address).toList();
+    }
+
+    /** Returns the addresses by id as they will be once the newcomers are in. */
+    public List<NodeAddress> addressesAfterStep() {
+        NodeAddress[] addresses = addresses()
+                .toArray(
+                        new NodeAddress
+                                [step.newcomers().stream()
+                                        .mapToInt(newcomer -> newcomer.id() + 1)
+                                        .reduce(size(), Math::max)]);
+        step.newcomers().forEach(newcomer -> addresses[newcomer.id()] = newcomer.address());
+        return List.of(addresses);
+    }
+
+    public Electorate electorate() {
+        List<NodeAddress> voters = IntStream.range(0, EngineSettings.voters(size()))
+                .mapToObj(this::addressOf)
+                .toList();
+        return new Electorate(cluster, voterChanges, voters);
+    }
+
+    public boolean is(int node, State state) {
+        return node < size() && entries.get(node).state() == state;
+    }
+
+    public Set<Integer> nodes(State state) {
+        return IntStream.range(0, size())
+                .filter(node -> is(node, state))
+                .boxed()
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    public boolean isChanging() {
+        return !step.equals(Step.NONE) || !nodes(State.RETIRING).isEmpty();
+    }
+
+    public Lineup lineup() {
+        return new Lineup(size(), nodes(State.RETIRING), nodes(State.RETIRED), isChanging());
+    }
+}

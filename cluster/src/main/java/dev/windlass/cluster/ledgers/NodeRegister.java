@@ -1,0 +1,99 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.KnownNodes;
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.metadata.ZooKeeperClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * The agreed {@link NodeList}. It is kept in the {@link Catalog}, as the value of the parent of the nodes' indexes and
+ * under that znode's version, so that each change of a ledger can depend on it.
+ */
+public final class NodeRegister {
+    private static final int RECORDS_PER_CALL = 100;
+
+    private final KnownNodes known;
+    private final CatalogSession session;
+
+    public NodeRegister(KnownNodes known, ZooKeeperClient voters) {
+        this.known = known;
+        this.session = new CatalogSession(voters);
+    }
+
+    /** Brings this node's list up to that of one voter, for the price of one small read. */
+    public CompletableFuture<Void> glance() {
+        return session.run(zooKeeper -> refresh(zooKeeper, known));
+    }
+
+    /** Returns the list with every change that was confirmed before this call. */
+    public NodeList read() throws IOException, InterruptedException {
+        Futures.await(session.run(zooKeeper -> {
+            Catalog.awaitQuorum(zooKeeper);
+            refresh(zooKeeper, known);
+        }));
+        return known.list();
+    }
+
+    /** Stores the version after {@code before}, and tells whether it was the next. False may hide an earlier success. */
+    public boolean replace(NodeList before, NodeList after) throws IOException, InterruptedException {
+        List<Op> changes = new ArrayList<>();
+        changes.add(Op.setData(Catalog.NODES, NodeList.FORMAT.encode(after), before.version()));
+        for (int node = before.size(); node < after.size(); node++) {
+            changes.add(Catalog.createIndex(node));
+        }
+        return Futures.await(session.call(zooKeeper -> {
+            try {
+                zooKeeper.multi(changes);
+                return true;
+            } catch (KeeperException.BadVersionException _) {
+                return false;
+            }
+        }));
+    }
+
+    /** Tells whether no ledger has a copy on a node. That stays so for a retiring one, which is given no new copies. */
+    public boolean isDrained(int node) throws IOException, InterruptedException {
+        List<Long> ledgers = List.copyOf(Futures.await(session.call(zooKeeper -> {
+                    Catalog.awaitQuorum(zooKeeper);
+                    return Catalog.list(zooKeeper, node);
+                }))
+                .ledgers());
+        for (int first = 0; first < ledgers.size(); first += RECORDS_PER_CALL) {
+            List<Long> some = ledgers.subList(first, Math.min(first + RECORDS_PER_CALL, ledgers.size()));
+            if (Futures.await(session.call(zooKeeper -> holdsAny(zooKeeper, node, some)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static void refresh(ZooKeeper zooKeeper, KnownNodes known) throws KeeperException, InterruptedException {
+        Stat stat = zooKeeper.exists(Catalog.NODES, false);
+        if (stat != null && stat.getVersion() > known.list().version()) {
+            known.adopt(NodeList.FORMAT.decode(zooKeeper.getData(Catalog.NODES, false, null)));
+        }
+    }
+
+    private static boolean holdsAny(ZooKeeper zooKeeper, int node, List<Long> ledgerIds)
+            throws KeeperException, InterruptedException, IOException {
+        Catalog.awaitQuorum(zooKeeper);
+        for (long ledgerId : ledgerIds) {
+            try {
+                byte[] record = zooKeeper.getData(Catalog.recordPath(ledgerId), false, null);
+                if (LedgerRecords.nodes(LedgerRecords.decode(ledgerId, record)).contains(node)) {
+                    return true;
+                }
+            } catch (KeeperException.NoNodeException _) {
+                // It has been deleted since the index was read.
+            }
+        }
+        return false;
+    }
+}

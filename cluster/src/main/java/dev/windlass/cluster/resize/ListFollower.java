@@ -1,0 +1,127 @@
+package dev.windlass.cluster.resize;
+
+import dev.windlass.cluster.KnownNodes;
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.RareLog;
+import dev.windlass.cluster.disk.DataDirectory;
+import dev.windlass.cluster.ledgers.NodeRegister;
+import dev.windlass.cluster.metadata.PeerCalls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's list of nodes current, and on its disk. It reads the list from the voters. While they do not answer
+ * it asks other nodes, since the cause may be that the voters have changed.
+ */
+public final class ListFollower implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ListFollower.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration ASKING_INTERVAL = Duration.ofMillis(500);
+
+    private final RareLog complaints = new RareLog(LOG);
+    private final Thread thread = Thread.ofPlatform().name("node-list").daemon().unstarted(this::follow);
+    private final NodeConfig config;
+    private final KnownNodes known;
+    private final DataDirectory directory;
+    private final NodeRegister register;
+
+    private int savedVersion;
+
+    private ListFollower(NodeConfig config, DataDirectory directory, NodeRegister register) {
+        this.config = config;
+        this.known = config.known();
+        this.directory = directory;
+        this.register = register;
+    }
+
+    /** Goes on from the list on the disk, if there is one. */
+    public static ListFollower start(NodeConfig config, DataDirectory directory, NodeRegister register)
+            throws IOException {
+        ListFollower follower = new ListFollower(config, directory, register);
+        directory.nodeList().ifPresent(config.known()::adopt);
+        follower.savedVersion = config.known().list().version();
+        config.known().onChange((_, list) -> follower.save(list));
+        follower.thread.start();
+        return follower;
+    }
+
+    /** Blocks until this node has the latest list. */
+    public void catchUp() throws InterruptedException {
+        while (true) {
+            try {
+                register.read();
+                return;
+            } catch (IOException e) {
+                complaints.info("Node " + config.id() + " waits to read the list of nodes: " + e.getMessage());
+                Thread.sleep(ASKING_INTERVAL);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void follow() {
+        try {
+            while (true) {
+                Future<Void> glance = register.glance();
+                while (!isOver(glance)) {
+                    askSomePeer();
+                }
+                save(known.list());
+                Thread.sleep(config.spaced(INTERVAL));
+            }
+        } catch (InterruptedException _) {
+            // The node is stopping.
+        }
+    }
+
+    private boolean isOver(Future<Void> glance) throws InterruptedException {
+        try {
+            glance.get(config.spaced(ASKING_INTERVAL).toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            LOG.debug("The voters did not give the list of nodes", e);
+        } catch (TimeoutException _) {
+            return false;
+        }
+        return true;
+    }
+
+    /** Either list may be the one that is out of date. */
+    private void askSomePeer() {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        NodeList list = random.nextBoolean() ? known.list() : known.configured();
+        int peer = random.nextInt(list.size());
+        if (peer == config.id() || list.addressOf(peer).equals(NodeAddress.NONE)) {
+            return;
+        }
+        try {
+            PeerCalls.exchangeLists(config, peer, list.addressOf(peer)).list().ifPresent(known::adopt);
+        } catch (IOException e) {
+            LOG.debug("Node {} did not give its list of nodes", peer, e);
+        }
+    }
+
+    /** A process that has yet to join keeps nothing, so that it can be started again under another id. */
+    private synchronized void save(NodeList list) {
+        if (list.version() > savedVersion && (known.hasServed() || known.isListed(list))) {
+            try {
+                directory.saveNodeList(list);
+                savedVersion = list.version();
+            } catch (IOException e) {
+                complaints.warn("Node " + config.id() + " cannot save the list of nodes yet: " + e);
+            }
+        }
+    }
+}

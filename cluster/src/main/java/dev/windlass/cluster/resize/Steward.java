@@ -1,0 +1,103 @@
+package dev.windlass.cluster.resize;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.NodeList.Newcomer;
+import dev.windlass.cluster.ledgers.NodeRegister;
+import dev.windlass.cluster.metadata.PeerCalls;
+import dev.windlass.engine.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the announced step, while this node is the coordinator. All that it knows is in the list, and each of its
+ * writes depends on the list's version, so any voter can take over at any point.
+ */
+final class Steward {
+    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+    private static final Duration INTERVAL = Duration.ofMillis(500);
+    private static final int ROUNDS_PER_REMINDER = 20;
+
+    private final NodeConfig config;
+    private final NodeRegister register;
+    private final ListWriter writer;
+    private final Supplier<ClusterStatus> status;
+
+    Steward(ListWriter writer, Supplier<ClusterStatus> status) {
+        this.config = writer.config();
+        this.register = writer.register();
+        this.writer = writer;
+        this.status = status;
+    }
+
+    void run() {
+        try {
+            for (long round = 0; ; round++) {
+                Thread.sleep(INTERVAL);
+                NodeList list = config.known().list();
+                boolean remind = list.version() > 0 && round % ROUNDS_PER_REMINDER == 0;
+                if (list.isChanging() || remind) {
+                    act(new Readiness(list, status.get()), remind);
+                }
+            }
+        } catch (InterruptedException _) {
+            // The node is stopping.
+        }
+    }
+
+    private void act(Readiness readiness, boolean remind) throws InterruptedException {
+        if (!Objects.equals(readiness.status().coordinator(), config.id())) {
+            return;
+        }
+        try {
+            begin(readiness);
+            finishRetiring(readiness);
+        } catch (IOException e) {
+            LOG.debug("A step could not go on, and will be tried again", e);
+        }
+        if (remind) {
+            remindSilentNodes(readiness);
+        }
+    }
+
+    private void begin(Readiness readiness) throws IOException, InterruptedException {
+        NodeList list = readiness.list();
+        if (list.step().equals(NodeList.Step.NONE) || readiness.obstacle().isPresent()) {
+            return;
+        }
+        for (Newcomer newcomer : list.step().newcomers()) {
+            PeerCalls.Introduction answer = PeerCalls.exchangeLists(config, newcomer.id(), newcomer.address());
+            if (!answer.waitingToJoin() || answer.list().filter(list::equals).isEmpty()) {
+                return;
+            }
+        }
+        if (writer.write(list, Steps.begin(list))) {
+            list.step().newcomers().forEach(node -> LOG.info("Node {} is now at {}", node.id(), node.address()));
+            list.step().leavers().forEach(node -> LOG.info("Node {} begins to retire", node));
+        }
+    }
+
+    private void finishRetiring(Readiness readiness) throws IOException, InterruptedException {
+        NodeList list = readiness.list();
+        for (int node : list.nodes(NodeList.State.RETIRING)) {
+            if (readiness.hasHandedOverWork(node) && register.isDrained(node)) {
+                if (writer.write(list, Steps.finishRetiring(list, node))) {
+                    LOG.info("Node {} is retired", node);
+                }
+                return;
+            }
+        }
+    }
+
+    /** A node with an empty disk may know only addresses that have all been given up, and then cannot ask anybody. */
+    private void remindSilentNodes(Readiness readiness) {
+        readiness.status().nodes().stream()
+                .filter(node -> node.state() == ClusterStatus.NodeState.DOWN)
+                .forEach(node -> Thread.startVirtualThread(
+                        () -> writer.tell(node.id(), readiness.list().addressOf(node.id()))));
+    }
+}

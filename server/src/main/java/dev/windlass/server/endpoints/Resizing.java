@@ -1,0 +1,113 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.Port;
+import dev.windlass.cluster.resize.Resizer;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.links.JsonValues;
+import dev.windlass.server.text.Addresses;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Lists, adds, retires, replaces and restarts nodes. */
+record Resizing(Backend backend) {
+    record Listing(int version, boolean settled, @Nullable String waitingFor, String nodesOption, List<Listed> nodes) {}
+
+    record Listed(int id, @Nullable String address, boolean voter, String state) {
+        Listed(int id, NodeAddress address, String state) {
+            this(
+                    id,
+                    address.equals(NodeAddress.NONE) ? null : address.toString(),
+                    id < EngineSettings.MAX_VOTERS,
+                    state);
+        }
+    }
+
+    void list(Call call, Reply reply) throws InterruptedException {
+        answer(reply, backend.resizer().outlook());
+    }
+
+    void add(Call call, Reply reply) throws InterruptedException {
+        List<NodeAddress> addresses = call.jsonField("addresses", value -> listOf(value, Resizing::address));
+        answer(reply, backend.resizer().add(addresses));
+    }
+
+    void retire(Call call, Reply reply) throws InterruptedException {
+        List<Integer> ids = call.jsonField("ids", value -> listOf(value, Resizing::id));
+        answer(reply, backend.resizer().retire(ids));
+    }
+
+    void replace(Call call, Reply reply) throws InterruptedException {
+        List<Integer> id = new ArrayList<>();
+        List<NodeAddress> address = new ArrayList<>();
+        call.jsonFields((name, value) -> {
+            switch (name) {
+                case "id" -> id.add(id(value));
+                case "address" -> address.add(address(value));
+                default -> {}
+            }
+        });
+        if (id.isEmpty() || address.isEmpty()) {
+            throw Problem.badRequest("The body needs the fields id and address");
+        }
+        answer(reply, backend.resizer().replace(id.getFirst(), address.getFirst()));
+    }
+
+    void cancel(Call call, Reply reply) throws InterruptedException {
+        answer(reply, backend.resizer().cancel());
+    }
+
+    void restart(Call call, Reply reply) throws InterruptedException {
+        int id = call.jsonField("id", Resizing::id);
+        answer(reply, backend.resizer().restart(id));
+    }
+
+    private static void answer(Reply reply, Resizer.Outlook outlook) {
+        NodeList list = outlook.list();
+        List<Listed> nodes = new ArrayList<>();
+        for (NodeList.Entry entry : list.entries()) {
+            nodes.add(new Listed(
+                    nodes.size(), entry.address(), entry.state().name().toLowerCase(Locale.ROOT)));
+        }
+        list.step().newcomers().forEach(node -> nodes.add(new Listed(node.id(), node.address(), "expected")));
+        reply.json(new Listing(
+                list.version(),
+                outlook.waitingFor().isEmpty(),
+                outlook.waitingFor().orElse(null),
+                NodeAddress.join(list.addressesAfterStep(), Port.HTTP),
+                nodes));
+    }
+
+    private static <T> List<T> listOf(JsonParser value, Function<JsonParser, T> element) {
+        List<T> list = new ArrayList<>();
+        if (value.currentToken() == JsonToken.START_ARRAY) {
+            while (value.nextToken() != JsonToken.END_ARRAY && list.size() <= NodeList.MAX_NODES) {
+                list.add(element.apply(value));
+            }
+        }
+        if (list.isEmpty() || list.size() > NodeList.MAX_NODES) {
+            throw new IllegalArgumentException("Name the nodes in an array of 1 to " + NodeList.MAX_NODES);
+        }
+        return list;
+    }
+
+    private static int id(JsonParser value) {
+        if (value.currentToken() != JsonToken.VALUE_NUMBER_INT) {
+            throw new IllegalArgumentException("A node's id is a whole number");
+        }
+        return value.getIntValue();
+    }
+
+    private static NodeAddress address(JsonParser value) {
+        return Addresses.parse(JsonValues.text("An address", value));
+    }
+}

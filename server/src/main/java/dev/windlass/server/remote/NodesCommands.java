@@ -1,0 +1,194 @@
+package dev.windlass.server.remote;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.windlass.client.NodeListing;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.server.CommandFailure;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change a running cluster's nodes. */
+@Command(
+        name = "nodes",
+        description = "List, add, retire, replace or restart the nodes of a running cluster.",
+        subcommands = {
+            NodesCommands.ListAll.class,
+            NodesCommands.Add.class,
+            NodesCommands.Retire.class,
+            NodesCommands.Replace.class,
+            NodesCommands.Cancel.class,
+            NodesCommands.Restart.class,
+            NodesCommands.Wait.class
+        })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class NodesCommands {
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    private NodesCommands() {}
+
+    abstract static class Waiting extends RemoteCommand {
+        /** Outlasts any outage, since the step itself may cause one. */
+        final NodeListing awaitSettled(WindlassClient client) throws InterruptedException {
+            String said = "";
+            while (true) {
+                String waitingFor;
+                try {
+                    // The client learns the other nodes from this, in case the one that it was given leaves.
+                    client.status();
+                    NodeListing listing = client.nodes().list();
+                    if (listing.settled()) {
+                        return listing;
+                    }
+                    waitingFor = listing.waitingFor();
+                } catch (WindlassException e) {
+                    if (e.status() != WindlassException.NO_ANSWER && e.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
+                        throw e;
+                    }
+                    waitingFor = "an answer from the cluster";
+                }
+                if (waitingFor != null && !waitingFor.equals(said)) {
+                    err().println("Waiting for " + waitingFor);
+                    said = waitingFor;
+                }
+                Thread.sleep(POLL);
+            }
+        }
+    }
+
+    abstract static class Step extends Waiting {
+        @Option(names = "--no-wait", description = "Returns once the step is stored. The cluster goes on by itself.")
+        private boolean noWait;
+
+        abstract NodeListing announce(WindlassClient client);
+
+        List<Integer> leavers() {
+            return List.of();
+        }
+
+        @Override
+        final int run(WindlassClient client) throws InterruptedException {
+            client.status();
+            NodeListing announced = announce(client);
+            List<NodeListing.Node> expected = announced.inState("expected");
+            for (NodeListing.Node node : expected) {
+                err().printf(
+                                "Node %d must now be started at %s, on an empty directory, with --id %d --nodes %s%n",
+                                node.id(), node.address(), node.id(), announced.nodesOption());
+            }
+            NodeListing last = noWait ? announced : awaitSettled(client);
+            boolean done = expected.stream()
+                            .allMatch(node -> last.nodes()
+                                    .contains(new NodeListing.Node(node.id(), node.address(), node.voter(), "member")))
+                    && last.inState("retired").stream()
+                            .map(NodeListing.Node::id)
+                            .toList()
+                            .containsAll(leavers());
+            if (!noWait && !done) {
+                throw new CommandFailure("The step has been cancelled");
+            }
+            return print(last);
+        }
+    }
+
+    @Command(name = "list", description = "Print each node's id, address and state, and what a step waits for.")
+    static final class ListAll extends RemoteCommand {
+        @Override
+        int run(WindlassClient client) {
+            return print(client.nodes().list());
+        }
+    }
+
+    @Command(name = "add", description = "Give the next ids to new nodes, and wait until they work.")
+    static final class Add extends Step {
+        @Parameters(arity = "1..*", split = ",", paramLabel = "HOST[:PORT]")
+        private List<String> addresses;
+
+        @Override
+        NodeListing announce(WindlassClient client) {
+            return client.nodes().add(addresses);
+        }
+    }
+
+    @Command(name = "retire", description = "Move nodes' partitions and copies away, until their disks are not needed.")
+    static final class Retire extends Step {
+        @Parameters(arity = "1..*", split = ",", paramLabel = "ID")
+        private List<Integer> ids;
+
+        @Override
+        NodeListing announce(WindlassClient client) {
+            return client.nodes().retire(ids);
+        }
+
+        @Override
+        List<Integer> leavers() {
+            return ids;
+        }
+    }
+
+    @Command(name = "replace", description = "Give a node's id, vote and copies to a machine at another address.")
+    static final class Replace extends Step {
+        @Parameters(index = "0", paramLabel = "ID")
+        private int id;
+
+        @Parameters(index = "1", paramLabel = "HOST[:PORT]")
+        private String address;
+
+        @Override
+        NodeListing announce(WindlassClient client) {
+            return client.nodes().replace(id, address);
+        }
+    }
+
+    @Command(name = "cancel", description = "Drop a step that has not begun.")
+    static final class Cancel extends RemoteCommand {
+        @Override
+        int run(WindlassClient client) {
+            return print(client.nodes().cancel());
+        }
+    }
+
+    @Command(name = "restart", description = "Have nodes exit in turn, for their supervisors to start them again.")
+    static final class Restart extends Waiting {
+        @Parameters(split = ",", paramLabel = "ID", description = "Default: all nodes.")
+        private List<Integer> ids = new ArrayList<>();
+
+        @Override
+        int run(WindlassClient client) throws InterruptedException {
+            client.status();
+            NodeListing listing = awaitSettled(client);
+            List<Integer> members =
+                    listing.inState("member").stream().map(NodeListing.Node::id).toList();
+            for (int id : ids.isEmpty() ? members : ids) {
+                err().println("Restarting node " + id);
+                client.nodes().restart(id);
+                listing = awaitSettled(client);
+            }
+            return print(listing);
+        }
+    }
+
+    @Command(name = "wait", description = "Wait until no step is left and the cluster is fully replicated.")
+    static final class Wait extends Waiting {
+        @Override
+        int run(WindlassClient client) throws InterruptedException {
+            return print(awaitSettled(client));
+        }
+    }
+
+    private static int print(NodeListing listing) {
+        for (NodeListing.Node node : listing.nodes()) {
+            System.out.printf(
+                    "%-5d %-24s %s%s%n",
+                    node.id(), requireNonNullElse(node.address(), "-"), node.state(), node.voter() ? ", voter" : "");
+        }
+        System.out.println(listing.settled() ? "Fully replicated" : "Waiting for " + listing.waitingFor());
+        return 0;
+    }
+}
