@@ -21,6 +21,7 @@ final class Doubts {
                 "-?[0-9]+\\.0+|-?[0-9](\\.[0-9]+)?(E\\+|e\\+)[0-9]+|[1-9][0-9]{0,2}([,\u00a0\u202f][0-9]{3})+",
                 "a number that a spreadsheet reformatted"),
         WIDE("[\uff10-\uff19]+", "a number in full-width digits"),
+        CONTROL("(?s).*\\p{Cntrl}.*", "text with a control character in it"),
         COMMENTED(".*\\s#\\s.*", "an id and a comment");
 
         private final Pattern pattern;

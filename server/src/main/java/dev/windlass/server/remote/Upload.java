@@ -26,7 +26,10 @@ import java.util.concurrent.Future;
  * one, and never further. So the file's own links are never late, wherever a run stops.
  */
 final class Upload {
-    private static final int MAX_UNDER_WAY = 32;
+    /** A batch of text ids takes about a third of this while it is under way. */
+    private static final long HEAP_BYTES_PER_BATCH = 32 << 20;
+
+    private static final int MAX_UNDER_WAY = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BATCH, 1, 32);
 
     /** Beyond this, a time in a file of history is a mistake and not a zone's offset. */
     private static final Duration MAX_AHEAD_OF_NOW = Duration.ofDays(1);

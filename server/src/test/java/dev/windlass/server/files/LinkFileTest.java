@@ -198,6 +198,7 @@ class LinkFileTest {
         assertThat(reading.told())
                 .contains("line 2: warning: 'NULL'", "line 3: warning: '3.0'", "line 4: warning", "--no-comments");
         assertThat(Reading.of("src,dst\n1,\uff12\n").told()).contains("full-width");
+        assertThat(Reading.of("src,dst\n1,card:9\0\n").told()).contains("control character");
         assertThat(Reading.of("src,dst\n#1001,#1002\n", "--no-comments").links())
                 .containsExactly("#1001|#1002|0|");
     }
