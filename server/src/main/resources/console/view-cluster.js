@@ -10,7 +10,7 @@ export const title = 'Cluster';
 export const live = true;
 
 const SHOWN_NODES = 100;
-const TONES = { up: 'good', recovering: 'warning', excluded: 'warning', down: 'bad', unknown: '' };
+const TONES = { up: 'good', recovering: 'warning', excluded: 'warning', retiring: 'warning', down: 'bad', unknown: '' };
 
 export async function render({ api }) {
   const status = await api.get('v1/status');
