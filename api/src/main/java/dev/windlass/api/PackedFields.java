@@ -1,91 +1,116 @@
 package dev.windlass.api;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * Stores the fields of rows by column, without the high bits of each half that are the same all the way down. Times,
  * addresses and counts lose most of theirs. The layout is part of the stored formats.
  *
- * <p>A column is its first value, a mask of the bits that vary, and then each value's difference from the first in as few
- * whole bytes as hold it, all little-endian. Values are moved as whole longs, so eight spare bytes follow the last column.
+ * <p>A column is its first value, a mask of the bits that vary, and then longs that hold each value's difference from the
+ * first, lowest bits first. The loops over values call nothing, because a restore runs them before they are optimised.
  */
 final class PackedFields {
-    private static final int COLUMN_HEADER_BYTES = 2 * Long.BYTES;
+    private static final int HEADER_WORDS = 2;
 
     /** Flags often live in a field's top bits, so those are rotated to the bottom. */
     private static final int FLAG_BITS = 2;
 
+    private static final long LOW_HALF = 0xffff_ffffL;
+
     private PackedFields() {}
 
     static long bytes(long[] fields, int width, int rows) {
-        long bytes = Long.BYTES;
+        long words = 0;
         for (int column = 0; column < width; column++) {
-            bytes += COLUMN_HEADER_BYTES + (long) rows * valueBytes(varyingBits(fields, column, width, rows));
+            words += HEADER_WORDS + words(rows, varyingBits(fields, column, width, rows));
         }
-        return bytes;
+        return words * Long.BYTES;
     }
 
     static void write(long[] fields, int width, int rows, ByteBuffer out) {
-        ByteBuffer columns = out.slice().order(ByteOrder.LITTLE_ENDIAN);
+        long[] words = newWords(rows);
         for (int column = 0; column < width; column++) {
-            writeColumn(fields, column, width, rows, columns);
+            long mask = varyingBits(fields, column, width, rows);
+            int count = words(rows, mask);
+            pack(fields, column, width, rows, mask, words);
+            out.putLong(fields[column]).putLong(mask).asLongBuffer().put(words, 0, count);
+            out.position(out.position() + count * Long.BYTES);
         }
-        out.position(out.position() + columns.putLong(0).position());
     }
 
     static void read(ByteBuffer in, long[] fields, int width, int rows) {
-        ByteBuffer columns = in.slice().order(ByteOrder.LITTLE_ENDIAN);
+        long[] words = newWords(rows);
         for (int column = 0; column < width; column++) {
-            readColumn(columns, fields, column, width, rows);
+            fields[column] = in.getLong();
+            long mask = in.getLong();
+            int count = words(rows, mask);
+            in.asLongBuffer().get(words, 0, count);
+            in.position(in.position() + count * Long.BYTES);
+            unpack(words, mask, fields, column, width, rows);
         }
-        in.position(in.position() + columns.position() + Long.BYTES);
     }
 
-    private static void writeColumn(long[] fields, int column, int width, int rows, ByteBuffer out) {
-        long mask = varyingBits(fields, column, width, rows);
-        int step = valueBytes(mask);
-        int lowBits = bitLength((int) mask);
+    private static void pack(long[] fields, int column, int width, int rows, long mask, long[] words) {
         long first = fields[column];
-        int start = out.putLong(first).putLong(mask).position();
-        for (int row = 0; row < rows; row++) {
-            long difference = Long.rotateLeft(first ^ fields[row * width + column], FLAG_BITS);
-            out.putLong(
-                    start + row * step,
-                    (difference >>> Integer.SIZE) << lowBits | Integer.toUnsignedLong((int) difference));
+        int lowBits = bitLength(mask & LOW_HALF);
+        int bits = valueBits(mask);
+        long pending = 0;
+        int pendingBits = 0;
+        int word = 0;
+        for (int at = column; at < rows * width; at += width) {
+            long difference = first ^ fields[at];
+            long rotated = difference << FLAG_BITS | difference >>> (Long.SIZE - FLAG_BITS);
+            long value = (rotated >>> Integer.SIZE) << lowBits | (rotated & LOW_HALF);
+            pending |= value << pendingBits;
+            if (pendingBits + bits >= Long.SIZE) {
+                words[word++] = pending;
+                pending = (value >>> 1) >>> (Long.SIZE - 1 - pendingBits);
+            }
+            pendingBits = (pendingBits + bits) % Long.SIZE;
         }
-        out.position(start + rows * step);
+        words[word] = pending;
     }
 
-    private static void readColumn(ByteBuffer in, long[] fields, int column, int width, int rows) {
-        long first = in.getLong();
-        long mask = in.getLong();
-        int step = valueBytes(mask);
-        int lowBits = bitLength((int) mask);
+    /** The column's first field must be in place. */
+    private static void unpack(long[] words, long mask, long[] fields, int column, int width, int rows) {
+        long first = fields[column];
+        int lowBits = bitLength(mask & LOW_HALF);
         long lowMask = (1L << lowBits) - 1;
-        int start = in.position();
-        for (int row = 0; row < rows; row++) {
-            long packed = in.getLong(start + row * step);
-            long difference = ((packed >>> lowBits) << Integer.SIZE | (packed & lowMask)) & mask;
-            fields[row * width + column] = first ^ Long.rotateRight(difference, FLAG_BITS);
+        int bits = valueBits(mask);
+        long position = 0;
+        for (int at = column; at < rows * width; at += width) {
+            int word = (int) (position >>> 6);
+            int shift = (int) position & (Long.SIZE - 1);
+            long value = words[word] >>> shift | (words[word + 1] << 1) << (Long.SIZE - 1 - shift);
+            long rotated = ((value >>> lowBits) << Integer.SIZE | (value & lowMask)) & mask;
+            fields[at] = first ^ (rotated >>> FLAG_BITS | rotated << (Long.SIZE - FLAG_BITS));
+            position += bits;
         }
-        in.position(start + rows * step);
     }
 
     private static long varyingBits(long[] fields, int column, int width, int rows) {
         long first = fields[column];
         long varying = 0;
-        for (int row = 1; row < rows; row++) {
-            varying |= first ^ fields[row * width + column];
+        for (int at = column; at < rows * width; at += width) {
+            varying |= first ^ fields[at];
         }
         return Long.rotateLeft(varying, FLAG_BITS);
     }
 
-    private static int valueBytes(long mask) {
-        return Math.ceilDiv(bitLength((int) mask) + bitLength((int) (mask >>> Integer.SIZE)), Byte.SIZE);
+    /** Has room for any column, and for the word after it, which the loops touch. */
+    private static long[] newWords(int rows) {
+        return new long[rows + 1];
     }
 
-    private static int bitLength(int half) {
-        return Integer.SIZE - Integer.numberOfLeadingZeros(half);
+    private static int words(int rows, long mask) {
+        return (int) Math.ceilDiv((long) rows * valueBits(mask), Long.SIZE);
+    }
+
+    private static int valueBits(long mask) {
+        return bitLength(mask & LOW_HALF) + bitLength(mask >>> Integer.SIZE);
+    }
+
+    private static int bitLength(long value) {
+        return Long.SIZE - Long.numberOfLeadingZeros(value);
     }
 }

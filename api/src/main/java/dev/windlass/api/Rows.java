@@ -110,7 +110,9 @@ public final class Rows implements RowView {
     public int addCopy(RowView source, int sourceRow) {
         int row = add();
         if (source instanceof Rows other && !other.hasBytes()) {
-            System.arraycopy(other.fields, sourceRow * other.width, fields, row * width, other.width);
+            for (int field = 0; field < other.width; field++) {
+                fields[row * width + field] = other.fields[sourceRow * other.width + field];
+            }
             return row;
         }
         for (int field = 0; field < source.width(); field++) {

@@ -29,13 +29,13 @@ class RowsTest {
     }
 
     @Test
-    void aFlaggedAddressTakesFourBytesAndAConstantNone() {
+    void aFlaggedAddressTakesThirtyBitsAndAConstantNone() {
         Rows rows = new Rows(2);
         for (int row = 0; row < 10_000; row++) {
             rows.add(Keys.address(row % 40, row * 100) | (long) row << 63, 7);
         }
 
-        assertThat(rows.packedBytes()).isBetween(40_000L, 40_100L);
+        assertThat(rows.packedBytes()).isBetween(37_500L, 37_600L);
     }
 
     private static Rows randomRows(SplittableRandom random, int size, boolean withBytes) {
