@@ -66,5 +66,6 @@ record Report(PrintWriter out, List<Measurement> windows) {
                 last.residentBytes() >> 20,
                 last.residentBytes() / Math.max(1, last.summary().accounts()),
                 (last.residentBytes() - first.residentBytes()) / Math.max(1, furtherAccounts));
+        out.printf(Locale.ROOT, "mapped files in the page cache, besides: %,d MiB%n", last.mappedBytes() >> 20);
     }
 }

@@ -58,7 +58,8 @@ public record Run(
                 lagSeconds,
                 summary.supersteps(),
                 summary.accounts());
-        return new Measurement(window.traffic().shape(), summary, lagSeconds, usage, target.residentBytes());
+        return new Measurement(
+                window.traffic().shape(), summary, lagSeconds, usage, target.residentBytes(), target.mappedBytes());
     }
 
     /** Reads every window again as history, judges all claims, and says what was checked. */

@@ -28,9 +28,14 @@ public record Target(List<URI> urls, List<Long> pids, Login login) {
                 Login.toLocalCluster(directory));
     }
 
-    /** Returns the resident memory of the nodes that this machine shows, which only Linux does. */
+    /** Returns the resident memory, other than files, of the nodes that this machine shows, which only Linux does. */
     long residentBytes() {
-        return pids.stream().mapToLong(Target::residentBytes).sum();
+        return pids.stream().mapToLong(pid -> statusBytes(pid, "RssAnon:")).sum();
+    }
+
+    /** Returns how much of the page cache the same nodes have mapped, which the kernel can take back. */
+    long mappedBytes() {
+        return pids.stream().mapToLong(pid -> statusBytes(pid, "RssFile:")).sum();
     }
 
     /** Returns the processor time that the nodes on this machine have used. */
@@ -45,9 +50,9 @@ public record Target(List<URI> urls, List<Long> pids, Login login) {
         return process.info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
-    private static long residentBytes(long pid) {
+    private static long statusBytes(long pid, String name) {
         try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(pid), "status"))) {
-            return lines.filter(line -> line.startsWith("VmRSS:"))
+            return lines.filter(line -> line.startsWith(name))
                     .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
                     .sum();
         } catch (IOException noSuchProcess) {
