@@ -55,6 +55,7 @@ public final class GraphBenchmark {
                             (window, out) ->
                                     PageRank.RANKS.in(window).forEach((id, rank) -> out[id.intValue()] = rank));
                 case "pagerank_on_records" -> graph -> run(new RecordPageRank(), Map.of(), graph, RecordPageRank::read);
+                case "pagerank_on_strings" -> graph -> run(new StringPageRank(), Map.of(), graph, StringPageRank::read);
                 case "pagerank_on_rows" -> graph -> run(RowPageRank::define, Map.of(), graph, RowPageRank::read);
                 default -> throw new IllegalArgumentException("No contestant is named " + name);
             };
