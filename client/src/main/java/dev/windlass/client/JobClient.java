@@ -2,6 +2,7 @@ package dev.windlass.client;
 
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +10,25 @@ import org.jspecify.annotations.Nullable;
 public final class JobClient {
     private final Transport transport;
 
+    /**
+     * What a cluster's job takes and keeps.
+     *
+     * @param input the columns of a record, the time among them
+     * @param stores the columns of each store, by its name
+     */
+    public record Description(String job, List<String> input, Map<String, List<String>> stores) {
+        /** Tells whether it is one of the jobs that keep components, which take links and no records. */
+        public boolean takesLinks() {
+            return job.equals("contraction") || job.equals("propagation");
+        }
+    }
+
     JobClient(Transport transport) {
         this.transport = transport;
+    }
+
+    public Description describe() {
+        return transport.json(Call.get("/v1/job"), Description.class);
     }
 
     /**

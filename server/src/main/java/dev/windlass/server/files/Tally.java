@@ -65,6 +65,14 @@ public final class Tally {
         rangeLast = line;
     }
 
+    /** Counts a refusal of a row that had been counted as accepted, and whose line is no longer known. */
+    public void overturn(String row, String reason, String detail) {
+        accepted--;
+        refused++;
+        refusedByReason.merge(reason, 1L, Long::sum);
+        say(row + ": " + reason + ": " + detail);
+    }
+
     void warn(long line, String message) {
         say("line " + line + ": warning: " + message);
     }

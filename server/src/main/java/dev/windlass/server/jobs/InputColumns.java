@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes rows for a job's source out of named values. */
@@ -17,15 +18,33 @@ public final class InputColumns {
     /** Well under the limit on a message, so that an accepted record cannot be too large to reach its key. */
     private static final int MAX_TEXT_BYTES = 64 << 10;
 
-    private final SourceFormat<?> format;
+    private final List<Column> columns;
+
+    /** Reads the given row as a record, whose constructor may refuse it. */
+    private final ObjIntConsumer<Rows> check;
 
     /** Takes a plan that {@link JobSpec#load} returned for a job other than components. */
     public InputColumns(JobPlan job) {
-        this.format = (SourceFormat<?>) job.input();
+        this(((SourceFormat<?>) job.input()).schema().columns(), job.input()::read);
+    }
+
+    private InputColumns(List<Column> columns, ObjIntConsumer<Rows> check) {
+        this.columns = columns;
+        this.check = check;
+    }
+
+    /** Takes any text in each column but the time, for a sender that knows only a job's {@link #names}. */
+    public static InputColumns ofTexts(List<String> names) {
+        return new InputColumns(
+                names.stream()
+                        .filter(name -> !name.equals(TIME))
+                        .map(name -> new Column(name, String.class))
+                        .toList(),
+                (_, _) -> {});
     }
 
     public List<Column> columns() {
-        return format.schema().columns();
+        return columns;
     }
 
     /** Returns the names of the values that a record needs: the time, and then the other columns. */
@@ -36,7 +55,7 @@ public final class InputColumns {
     }
 
     public int width() {
-        return format.width();
+        return SourceFormat.FIRST_COLUMN + columns.size();
     }
 
     /** Sets one column of the last row. */
@@ -75,7 +94,7 @@ public final class InputColumns {
             if (out.bytesLength(row) > MAX_TEXT_BYTES) {
                 throw new IllegalArgumentException("the record has more than 64 KiB of text");
             }
-            format.read(out, row);
+            check.accept(out, row);
         } catch (RuntimeException e) {
             out.truncate(row);
             throw new IllegalArgumentException(Objects.requireNonNullElse(e.getMessage(), e.toString()), e);
@@ -84,7 +103,8 @@ public final class InputColumns {
 
     /** Returns a row's values in the order of {@link #names}. */
     public List<String> texts(Rows rows, int row) {
-        List<String> texts = new ArrayList<>(List.of(Long.toString(rows.get(row, 0))));
+        List<String> texts = new ArrayList<>(width());
+        texts.add(Long.toString(rows.get(row, 0)));
         int field = SourceFormat.FIRST_COLUMN;
         for (Column column : columns()) {
             if (!column.name().equals(TIME)) {

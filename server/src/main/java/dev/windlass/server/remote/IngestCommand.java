@@ -1,5 +1,6 @@
 package dev.windlass.server.remote;
 
+import dev.windlass.client.JobClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
@@ -7,8 +8,10 @@ import dev.windlass.client.Window;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.FileOptions;
 import dev.windlass.server.files.LinkFile;
+import dev.windlass.server.files.RecordFile;
 import dev.windlass.server.files.SortedLinks;
 import dev.windlass.server.files.Tally;
+import dev.windlass.server.jobs.InputColumns;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -20,7 +23,8 @@ import picocli.CommandLine.Parameters;
 /** Sends a file to a running cluster. The whole file is read first, so one that cannot be read sends nothing. */
 @Command(
         name = "ingest",
-        description = "Send a file of links to a cluster. If it is interrupted, run it again: no link counts twice.",
+        description =
+                "Send a file of links, or of a job's records. If it is interrupted, run it again: none counts twice.",
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class IngestCommand extends RemoteCommand {
@@ -47,29 +51,41 @@ public final class IngestCommand extends RemoteCommand {
     @Override
     int run(WindlassClient impatient) throws InterruptedException {
         Duration window = Duration.ofMillis(impatient.status().windowMs());
+        JobClient.Description job = impatient.job().describe();
         Tally tally = new Tally(err());
-        LinkFile.Needs needs = new LinkFile.Needs(/* time= */ true, /* refuseUntimed= */ true, /* weight= */ false);
-        try (SortedLinks links = LinkFile.read(file, options, needs, window, tally);
-                WindlassClient client = connect(patience)) {
+        try (WindlassClient client = connect(patience)) {
+            OptionalLong lastWindow =
+                    job.takesLinks() ? sendLinks(client, window, tally) : sendRecords(client, window, job, tally);
             Status cluster = statusOnceReady(client, tally);
-            Upload upload = new Upload(client, cluster, links, tally);
-            OptionalLong lastWindow = upload.run(System.currentTimeMillis());
             boolean closes = cluster.isOnManualClock() && !keepOpen && lastWindow.orElse(-1) >= 0;
             if (closes) {
-                client.advanceWatermark(upload.endOf(lastWindow.orElseThrow()));
+                client.advanceWatermark(Pipeline.endOf(cluster, lastWindow.orElseThrow()));
             }
             System.out.println(tally.summary());
             if (tally.refused("late") > 0) {
                 tally.say("A late link was not added by this run. An earlier run of the same file may have added it.");
             }
             if (closes && tally.accepted() > 0) {
-                awaitPublication(client, lastWindow.orElseThrow(), tally);
+                awaitPublication(client, lastWindow.orElseThrow(), job.takesLinks(), tally);
             }
             return tally.exitCode();
         } catch (WindlassException e) {
             tally.say("Stopped after " + tally.accepted() + " accepted links. Run the same command again to finish.");
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
+        LinkFile.Needs needs = new LinkFile.Needs(/* time= */ true, /* refuseUntimed= */ true, /* weight= */ false);
+        try (SortedLinks links = LinkFile.read(file, options, needs, window, tally)) {
+            return new Upload(client, statusOnceReady(client, tally), links, tally).run(System.currentTimeMillis());
+        }
+    }
+
+    private OptionalLong sendRecords(WindlassClient client, Duration window, JobClient.Description job, Tally tally)
+            throws InterruptedException {
+        RecordFile records = new RecordFile(file, options, window, InputColumns.ofTexts(job.input()), tally);
+        return new RecordIngest(client, statusOnceReady(client, tally), records).run(System.currentTimeMillis());
     }
 
     /** A node that cannot be sure of the first open window may also be wrong about the clock. */
@@ -88,12 +104,14 @@ public final class IngestCommand extends RemoteCommand {
         }
     }
 
-    private static void awaitPublication(WindlassClient client, long number, Tally tally) {
+    private static void awaitPublication(WindlassClient client, long number, boolean hasComponents, Tally tally) {
         while (true) {
             try {
                 Window last = client.window(number, PUBLISH_POLL).summary();
-                tally.say("Window %d is published: %d accounts in %d components"
-                        .formatted(number, last.accounts(), last.components()));
+                tally.say("Window " + number + " is published"
+                        + (hasComponents
+                                ? ": %d accounts in %d components".formatted(last.accounts(), last.components())
+                                : ""));
                 return;
             } catch (WindlassException e) {
                 if (e.status() == HttpURLConnection.HTTP_GONE) {

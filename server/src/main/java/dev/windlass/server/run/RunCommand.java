@@ -119,7 +119,7 @@ public final class RunCommand implements Callable<Integer> {
         }
         TemporaryCluster cluster = TemporaryCluster.start(settings);
         tally.say("Started " + nodes + " node(s), listed in " + cluster.listing());
-        return new OnCluster(settings, new InputColumns(plan), cluster);
+        return new OnCluster(new InputColumns(plan), cluster);
     }
 
     private static void print(Path results, boolean keysAreVertices) throws IOException {

@@ -12,7 +12,7 @@ interface Runner extends AutoCloseable {
     void add(long window, List<Rows> batches);
 
     /** Writes a store as CSV, as the last window left it. Nothing is written if the job fails. */
-    void export(StoreColumns<?, ?> store, OutputStream out) throws IOException;
+    void export(StoreColumns<?, ?> store, OutputStream out) throws IOException, InterruptedException;
 
     @Override
     void close() throws IOException;

@@ -111,7 +111,34 @@ class TutorialIT {
             assertThat(fixed.get(2, "/v1/stores/hops").rowsUnder("key,value"))
                     .hasSize(6)
                     .contains("di,4");
+            assertThatAFileIsIngestedOnce(fixed);
         }
+    }
+
+    private static void assertThatAFileIsIngestedOnce(RunningCluster cluster) throws IOException {
+        Path file = directory.resolve("more.csv");
+        write(file, """
+                src,dst,time
+                di,late,1970-01-01T00:00:01Z
+                di,"gus, jr",1970-01-01T00:03:00Z
+                "gus, jr",hal,1970-01-01T00:50:00Z
+                hal,typo,2970-01-01T00:00:00Z
+                """);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            CommandRun run = CommandRun.of("ingest", file.toString(), "--url", "http://127.0.0.1:" + cluster.port());
+
+            assertThat(run.exitCode()).isEqualTo(3);
+            assertThat(run.err()).contains("1000,di,late", "Window 50 is published");
+        }
+        assertThat(cluster.get(0, "/v1/windows/latest").json().get("window").asLong())
+                .isEqualTo(50);
+        assertThat(cluster.get(0, "/v1/windows/50").json().get("links").asLong())
+                .isEqualTo(1);
+        assertThat(cluster.get(1, "/v1/stores/hops/entry?key=hal")
+                        .json()
+                        .get("value")
+                        .asInt())
+                .isEqualTo(6);
     }
 
     private static String blocker(RunningCluster cluster) {

@@ -1,0 +1,123 @@
+package dev.windlass.server.remote;
+
+import dev.windlass.client.Status;
+import dev.windlass.client.Verdict;
+import dev.windlass.client.WindlassClient;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends batches in the order of their windows, several at a time.
+ *
+ * <p>On the manual clock the watermark follows the verdicts: it moves to the first window that still has a batch without
+ * one, and never further. So a file's own rows are never late, wherever a run stops.
+ */
+final class Pipeline implements AutoCloseable {
+    static final String TOO_FAR_AHEAD =
+            "its time is over a day from now. If that is meant, send it in a file with nothing from the past";
+
+    /** A batch of text ids takes about a third of this while it is under way. */
+    private static final long HEAP_BYTES_PER_BATCH = 32 << 20;
+
+    private static final int MAX_UNDER_WAY = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BATCH, 1, 32);
+
+    /** Beyond this, a time in a file of history is a mistake and not a zone's offset. */
+    private static final Duration MAX_AHEAD_OF_NOW = Duration.ofDays(1);
+
+    private record UnderWay(long firstWindow, Future<Verdict> verdict, Consumer<Verdict> settle) {}
+
+    private final WindlassClient client;
+    private final Status cluster;
+    private final Deque<UnderWay> underWay = new ArrayDeque<>();
+    private final ExecutorService senders = Executors.newCachedThreadPool();
+    private CompletableFuture<?> watermarkCalls = CompletableFuture.completedFuture(null);
+    private volatile long firstOpenWindow;
+
+    Pipeline(WindlassClient client, Status cluster) {
+        this.client = client;
+        this.cluster = cluster;
+    }
+
+    /** The watermark never moves back, so one wrong year in a file of history must not drag it into the future. */
+    static long lastPlausibleWindow(Status cluster, long firstWindow, long nowMillis) {
+        return cluster.isOnManualClock() && firstWindow <= cluster.windowOf(nowMillis)
+                ? cluster.windowOf(nowMillis + MAX_AHEAD_OF_NOW.toMillis()) + cluster.futureWindows()
+                : Long.MAX_VALUE;
+    }
+
+    static long endOf(Status cluster, long window) {
+        return cluster.startOf(window == Long.MAX_VALUE ? window : window + 1);
+    }
+
+    /**
+     * Starts sending a batch, once few enough are under way.
+     *
+     * @param send runs on another thread. On the manual clock it gets a time until which to have the batch accepted, or a
+     *     sparse file would need a round trip for every few windows.
+     * @param settle gets the verdict on the caller's thread, in the order of the batches
+     */
+    void add(long firstWindow, long lastWindow, Function<@Nullable Long, Verdict> send, Consumer<Verdict> settle)
+            throws InterruptedException {
+        followVerdicts(MAX_UNDER_WAY - 1, firstWindow);
+        Long until = cluster.isOnManualClock() ? endOf(cluster, lastWindow) : null;
+        underWay.add(new UnderWay(firstWindow, senders.submit(() -> send.apply(until)), settle));
+    }
+
+    /** Waits for all verdicts, and closes the windows before the given one. */
+    void finish(long lastWindow) throws InterruptedException {
+        followVerdicts(0, lastWindow);
+        resultOf(watermarkCalls);
+    }
+
+    @Override
+    public void close() {
+        senders.shutdownNow();
+    }
+
+    /** Takes verdicts until few enough batches are under way, and keeps the watermark just behind them. */
+    private void followVerdicts(int maxUnderWay, long firstUnsentWindow) throws InterruptedException {
+        while (!underWay.isEmpty()) {
+            UnderWay oldest = underWay.getFirst();
+            openFrom(oldest.firstWindow());
+            if (underWay.size() <= maxUnderWay && !oldest.verdict().isDone()) {
+                return;
+            }
+            oldest.settle().accept(resultOf(underWay.removeFirst().verdict()));
+        }
+        openFrom(firstUnsentWindow);
+    }
+
+    /** Moves the watermark in the background. Moves that queue up behind a call become one. */
+    private void openFrom(long window) throws InterruptedException {
+        if (watermarkCalls.isDone()) {
+            resultOf(watermarkCalls);
+        }
+        if (cluster.isOnManualClock() && window > firstOpenWindow) {
+            firstOpenWindow = window;
+            watermarkCalls = watermarkCalls.thenRunAsync(
+                    () -> {
+                        if (window == firstOpenWindow) {
+                            client.advanceWatermark(cluster.startOf(window));
+                        }
+                    },
+                    senders);
+        }
+    }
+
+    private static <T> T resultOf(Future<T> call) throws InterruptedException {
+        try {
+            return call.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        }
+    }
+}

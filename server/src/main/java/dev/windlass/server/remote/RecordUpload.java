@@ -1,0 +1,121 @@
+package dev.windlass.server.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import dev.windlass.api.Rows;
+import dev.windlass.client.Status;
+import dev.windlass.client.Verdict;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.jobs.InputColumns;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the records of any job through a {@link Pipeline}. Batches and their keys depend only on the records and the
+ * windows' length, so a second run sends the very same, and the cluster knows which it has.
+ */
+public final class RecordUpload implements AutoCloseable {
+    /** As text, rows take at most about three times as much, which stays well under a request's 16 MiB. */
+    private static final int BATCH_BYTES = 1 << 20;
+
+    private static final int MAX_WINDOWS = 1_024;
+
+    private final WindlassClient client;
+    private final InputColumns input;
+    private final BiConsumer<String, Verdict.Rejection> onRejection;
+    private final Pipeline pipeline;
+    private Rows batch;
+    private long batches;
+    private long firstWindowOfBatch;
+    private int windowsInBatch;
+    private OptionalLong lastWindow = OptionalLong.empty();
+
+    /** {@code onRejection} gets a record's values, on the thread that adds the records. */
+    public RecordUpload(
+            WindlassClient client,
+            Status cluster,
+            InputColumns input,
+            BiConsumer<String, Verdict.Rejection> onRejection) {
+        this.client = client;
+        this.input = input;
+        this.onRejection = onRejection;
+        this.pipeline = new Pipeline(client, cluster);
+        this.batch = new Rows(input.width());
+    }
+
+    /** Takes the next window that has records. */
+    public void add(long window, List<Rows> records) {
+        lastWindow = OptionalLong.of(window);
+        for (Rows rows : records) {
+            for (int row = 0; row < rows.size(); row++) {
+                if (batch.isEmpty()) {
+                    firstWindowOfBatch = window;
+                }
+                batch.addCopy(rows, row);
+                if (batch.encodedBytes() >= BATCH_BYTES) {
+                    flush();
+                }
+            }
+        }
+        if (++windowsInBatch >= MAX_WINDOWS) {
+            flush();
+        }
+    }
+
+    /** Waits for all verdicts, and returns the last window, which is left open. */
+    public OptionalLong finish() throws InterruptedException {
+        flush();
+        pipeline.finish(lastWindow.orElse(0));
+        return lastWindow;
+    }
+
+    @Override
+    public void close() {
+        pipeline.close();
+    }
+
+    static String describe(InputColumns input, Rows rows, int row) {
+        return String.join(",", input.texts(rows, row));
+    }
+
+    private void flush() {
+        windowsInBatch = 0;
+        if (batch.isEmpty()) {
+            return;
+        }
+        Rows full = batch;
+        long number = batches++;
+        batch = new Rows(input.width());
+        try {
+            pipeline.add(
+                    firstWindowOfBatch,
+                    lastWindow.orElseThrow(),
+                    until -> send(number, full, until),
+                    verdict -> verdict.rejected()
+                            .forEach(rejection ->
+                                    onRejection.accept(describe(input, full, rejection.index()), rejection)));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CommandFailure("interrupted", e);
+        }
+    }
+
+    private Verdict send(long number, Rows rows, @Nullable Long until) {
+        StringWriter text = new StringWriter(BATCH_BYTES);
+        CsvWriter csv = CsvWriter.builder().bufferSize(0).build(text);
+        csv.writeRecord(input.names());
+        for (int row = 0; row < rows.size(); row++) {
+            csv.writeRecord(input.texts(rows, row));
+        }
+        byte[] body = text.toString().getBytes(UTF_8);
+        String key =
+                "records-" + number + "-" + Long.toHexString(Hashing.xxh3_64().hashBytesToLong(body));
+        return client.job().send(key, body, until);
+    }
+}
