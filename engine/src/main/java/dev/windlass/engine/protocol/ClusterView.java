@@ -1,5 +1,7 @@
 package dev.windlass.engine.protocol;
 
+import org.jspecify.annotations.Nullable;
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
@@ -15,6 +17,10 @@ public final class ClusterView {
 
     private static final int NO_COORDINATOR = -1;
 
+    /** An early pass in this last part of the time before a close may still be running then. */
+    private static final int URGENT_SHARE_OF_WINDOW = 8;
+
+    private final EngineSettings settings;
     private final Fibers fibers;
     private final Signal changed;
     private Plan plan;
@@ -25,13 +31,14 @@ public final class ClusterView {
     private Directive.Starvation starvation = Directive.Starvation.NONE;
     private long contactUntil = Long.MIN_VALUE;
     private long clusterTimeOffset;
-    private boolean looping;
+    private @Nullable Batch batch;
 
-    public ClusterView(Fibers fibers, Shape shape, ClockMode clock) {
+    public ClusterView(Fibers fibers, Shape shape, EngineSettings settings) {
+        this.settings = settings;
         this.fibers = fibers;
         this.changed = new Signal(fibers);
         this.plan = Plan.none(shape);
-        this.progress = new Progress(0, clock, 0, CarriedState.NO_WINDOW, null);
+        this.progress = new Progress(0, settings.clock(), 0, CarriedState.NO_WINDOW, null);
     }
 
     /** Takes in a directive, and tells whether it is the newest so far. The caller raises {@link #changed}. */
@@ -43,7 +50,7 @@ public final class ClusterView {
         term = directive.term();
         sequence = directive.sequence();
         starvation = directive.starvation();
-        looping = directive.batch() != null;
+        batch = directive.batch();
         Directive.Authority authority = directive.authority();
         if (authority != null) {
             contactUntil = fibers.now() - authority.ageMillis() + CONTACT_MILLIS;
@@ -89,9 +96,13 @@ public final class ClusterView {
         return coordinator;
     }
 
-    /** Tells whether the cluster is running a window's loop, or an early pass of it. */
+    /** Tells whether the cluster is running a loop that a window waits for, or may soon. */
     public boolean isLooping() {
-        return looping;
+        if (batch == null || !batch.early() || progress.clock() == ClockMode.MANUAL) {
+            return batch != null;
+        }
+        long dueAt = settings.startOf(batch.windows()[0] + 1) + settings.grace().toMillis();
+        return clusterTime() >= dueAt - settings.window().toMillis() / URGENT_SHARE_OF_WINDOW;
     }
 
     public boolean isInContact() {

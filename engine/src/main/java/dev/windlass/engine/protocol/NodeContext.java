@@ -25,7 +25,7 @@ public record NodeContext(
         Fibers fibers = new Fibers(platform.scheduler(), platform.lineup().get().count());
         Rpc rpc = new Rpc(
                 id, fibers, platform.network(), platform.scheduler().random().nextLong());
-        ClusterView view = new ClusterView(fibers, Shape.of(settings, job), settings.clock());
+        ClusterView view = new ClusterView(fibers, Shape.of(settings, job), settings);
         return new NodeContext(
                 id, settings, tuning, Catalog.of(job), platform, fibers, rpc, view, new Router(fibers, rpc, view));
     }

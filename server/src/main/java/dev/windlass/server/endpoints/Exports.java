@@ -11,9 +11,12 @@ import dev.windlass.server.http.Reply;
 import dev.windlass.server.text.CsvWriter;
 import dev.windlass.server.text.LabelsCsv;
 import dev.windlass.server.text.Numbers;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Streams CSV, fetching pages only as fast as the client takes them. */
 record Exports(Backend backend) {
@@ -22,7 +25,7 @@ record Exports(Backend backend) {
     /** A row's questions and answers, in all the copies that one round makes of them. */
     private static final int BYTES_PER_ROW_AT_ONCE = 200;
 
-    void labels(Call call, Reply reply) {
+    void labels(Call call, Reply reply) throws IOException {
         Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
         Optional<Integer> part = call.parameter("part", Numbers.between(0, parts.orElse(MAX_PARTS) - 1));
         if (part.isPresent() != parts.isPresent()) {
@@ -31,15 +34,16 @@ record Exports(Backend backend) {
         long window = backend.windowFor(call);
         ComponentsReader.Export export = backend.reader(window).export(part.orElse(0), parts.orElse(1));
         call.reserve((long) export.rowsAtOnce() * BYTES_PER_ROW_AT_ONCE);
-        try (ReadAhead<Labels> pages =
-                new ReadAhead<>(export.streams().stream().map(this::givingWay).toList())) {
+        try (ReadAhead<List<byte[]>> pages = new ReadAhead<>(export.streams().stream()
+                .map(stream -> givingWay(stream, LabelsCsv::spell))
+                .toList())) {
             LabelsCsv.write(pages, csvOf(window, reply));
         }
     }
 
     void merges(Call call, Reply reply) {
         long window = backend.windowInPath(call);
-        LabelsCsv.writeMerges(givingWay(backend.ringReader(window).merges()), csvOf(window, reply));
+        LabelsCsv.writeMerges(givingWay(backend.ringReader(window).merges(), page -> page), csvOf(window, reply));
     }
 
     void links(Call call, Reply reply) {
@@ -59,8 +63,8 @@ record Exports(Backend backend) {
         csv.flush();
     }
 
-    private Iterator<Labels> givingWay(Iterator<Labels> pages) {
-        return new GivingWay<>(pages, backend.engine()::awaitIdle);
+    private <T> Iterator<T> givingWay(Iterator<Labels> pages, Function<Labels, T> finish) {
+        return new GivingWay<>(pages, finish, backend.engine()::awaitIdle);
     }
 
     private static void writeEnd(LinkEnd end, Rows links, int row, CsvWriter csv) {

@@ -31,6 +31,7 @@ class GivingWayTest {
                                 return slow.next();
                             }
                         },
+                        page -> page,
                         pauses::add)
                 .forEachRemaining(pages::add);
 
