@@ -7,6 +7,9 @@ import java.util.List;
  * every partition asked has answered, and throws an unchecked exception if one cannot.
  */
 public interface PublishedWindow {
+    /** In place of an address, ends {@link #follow}. */
+    long END = -1;
+
     long window();
 
     int partitions();
@@ -19,4 +22,16 @@ public interface PublishedWindow {
 
     /** Sends the whole request to every partition, and returns the answers in the order of the partitions. */
     List<Rows> askAll(Query query, Rows request);
+
+    /**
+     * Follows a chain of addresses, with about half the messages of a call for each. The query is routed by address and
+     * answers one small row with another, which is the next request, until its field 0 is {@link #END}. That row is returned.
+     */
+    default Rows follow(Query query, Rows start) {
+        Rows row = start;
+        while (row.get(0, 0) != END) {
+            row = ask(query, row).getFirst();
+        }
+        return row;
+    }
 }

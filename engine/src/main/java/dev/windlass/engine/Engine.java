@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A cluster, as a client sees it through any one node.
@@ -56,6 +57,11 @@ public interface Engine {
 
     /** Opens a window that is published and still kept. */
     PublishedWindow open(long window);
+
+    /** Reads the {@linkplain #latestWindow latest window}. The read may be tried on an earlier one first, and discarded. */
+    default <T> T readLatest(Function<PublishedWindow, T> read) {
+        return read.apply(open(latestWindow().orElseThrow(EngineException::nonePublished)));
+    }
 
     /** Hands over the accepted records of a published window, in no particular order, on the calling thread. */
     void readInput(long window, Consumer<Rows> consumer);

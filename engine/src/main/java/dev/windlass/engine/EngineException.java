@@ -39,6 +39,10 @@ public final class EngineException extends RuntimeException {
         return new EngineException(Reason.NO_LONGER_KEPT, "Window " + window + " is no longer kept");
     }
 
+    public static EngineException nonePublished() {
+        return new EngineException(Reason.NOT_PUBLISHED, "No window is published yet");
+    }
+
     public static EngineException notPublished(long window) {
         return new EngineException(Reason.NOT_PUBLISHED, "Window " + window + " is not published yet");
     }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** One node of a cluster. It runs until its process ends: there is no way to stop it but the one that must work. */
@@ -38,7 +39,7 @@ public final class Node implements Engine {
         this.context = context;
         this.fibers = context.fibers();
         this.worker = new Worker(context);
-        this.reads = new Reads(context);
+        this.reads = new Reads(context, worker::readableState);
         this.backups = new Backups(context, reads);
     }
 
@@ -120,7 +121,12 @@ public final class Node implements Engine {
 
     @Override
     public PublishedWindow open(long window) {
-        return fibers.enter(() -> reads.open(window));
+        return reads.open(window);
+    }
+
+    @Override
+    public <T> T readLatest(Function<PublishedWindow, T> read) {
+        return reads.readLatest(read);
     }
 
     @Override

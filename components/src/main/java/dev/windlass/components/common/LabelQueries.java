@@ -20,7 +20,7 @@ public final class LabelQueries {
 
     private static final int PREFETCH_ROWS = 128;
 
-    /** From (id, number) to (number, address, parent), for the accounts that exist. */
+    /** From (id, number) to (number, parent), for the accounts that exist. */
     final Query find = new Query("find", Routing.BY_KEY, this::find);
 
     /** From (address, number) to (label, number, size) for a root, and to (parent, number, 0) for any other. */
@@ -29,25 +29,27 @@ public final class LabelQueries {
     /** From (partition and offset, slice, slices) to a page of (id, parent). */
     final Query page = new Query("page", Routing.BY_ADDRESS, this::page);
 
+    final RootWalk walk;
+
     private final AccountLayout layout;
 
     public LabelQueries(AccountLayout layout) {
         this.layout = layout;
+        this.walk = new RootWalk(layout);
     }
 
     public void declareIn(Dataflow flow) {
-        flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, find, climb, page);
+        flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, find, climb, page, walk.step);
     }
 
     private Rows find(Rows request, PartitionView state) {
         TableView accounts = state.table(layout.table());
-        Rows answer = new Rows(3, request.size());
+        Rows answer = new Rows(2, request.size());
         for (int row = 0; row < request.size(); row++) {
             int slot = accounts.find(
                     request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
             if (slot != KeyedRows.ABSENT) {
-                long parent = layout.parent(accounts, state.partition(), slot);
-                answer.add(request.get(row, 1), Keys.address(state.partition(), slot), parent);
+                answer.add(request.get(row, 1), layout.parent(accounts, state.partition(), slot));
             }
         }
         return answer;

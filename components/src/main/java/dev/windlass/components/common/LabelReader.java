@@ -7,10 +7,8 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -40,6 +38,12 @@ public class LabelReader implements ComponentsReader {
 
     @Override
     public final Labels lookup(AccountIds accounts) {
+        if (accounts.size() == 1) {
+            return locate(accounts.get(0))
+                    .map(Located::root)
+                    .map(root -> new Labels(accounts, AccountIds.of(root.label()), new long[] {root.size()}))
+                    .orElseGet(() -> new Labels(accounts, accounts, new long[1]));
+        }
         // Row 0 stands for the label of an unseen account.
         Rows roots = new Rows(3);
         roots.add();
@@ -77,27 +81,17 @@ public class LabelReader implements ComponentsReader {
 
     /** Returns where an account and its root are, or nothing if it is unseen. */
     protected final Optional<Located> locate(AccountId account) {
-        List<Located> located = new ArrayList<>();
-        climber.climbToRoots(find(AccountIds.of(account)), (rows, row, answers, answer) -> {
-            AccountId label = AccountId.read(answers, answer, 0);
-            Root root = new Root(rows.get(row, Climber.ADDRESS), label, answers.get(answer, Climber.SIZE));
-            located.add(new Located(rows.get(row, 2), root));
-        });
-        return located.stream().findAny();
+        return queries.walk.locate(window, account);
     }
 
-    /** Returns (index, parent, own address) for the accounts that exist. */
+    /** Returns (index, parent) for the accounts that exist. */
     private Rows find(AccountIds accounts) {
         Rows request = new Rows(2, accounts.size());
         for (int index = 0; index < accounts.size(); index++) {
             request.set(request.addCopy(accounts.rows(), index), 1, index);
         }
-        Rows found = new Rows(3, accounts.size());
-        for (Rows share : window.ask(queries.find, request)) {
-            for (int row = 0; row < share.size(); row++) {
-                found.add(share.get(row, 0), share.get(row, 2), share.get(row, 1));
-            }
-        }
+        Rows found = new Rows(2, accounts.size());
+        window.ask(queries.find, request).forEach(share -> found.addRange(share, 0, share.size()));
         return found;
     }
 

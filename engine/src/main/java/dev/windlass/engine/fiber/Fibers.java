@@ -55,15 +55,29 @@ public final class Fibers {
 
     /** Runs a call on a fiber, for a thread that is not one, and blocks until it returns or throws. */
     public <T> T enter(Supplier<T> call) {
+        return begin(call).get();
+    }
+
+    /** Like {@link #enter}, for a call that never waits and so needs no fiber. */
+    public <T> T enterAtOnce(Supplier<T> call) {
+        return begin(this::runInTurn, call).get();
+    }
+
+    /** Like {@link #enter}, but only the supplier that is returned blocks. */
+    public <T> Supplier<T> begin(Supplier<T> call) {
+        return begin(this::spawn, call);
+    }
+
+    private static <T> Supplier<T> begin(Consumer<Runnable> runner, Supplier<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        spawn(() -> {
+        runner.accept(() -> {
             try {
                 result.complete(call.get());
             } catch (RuntimeException e) {
                 result.completeExceptionally(e);
             }
         });
-        return rethrowing(result);
+        return () -> rethrowing(result);
     }
 
     public void sleep(long millis) {

@@ -1,11 +1,11 @@
 package dev.windlass.engine.protocol;
 
-import org.jspecify.annotations.Nullable;
-import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.state.CarriedState;
+import org.jspecify.annotations.Nullable;
 
 /** What this node has heard from the coordinator. It only moves forward, but may be behind. */
 public final class ClusterView {

@@ -13,6 +13,7 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,16 +21,20 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Reads published windows, through whichever nodes hold them. Its methods are for fibers. */
+/** Reads published windows, through whichever nodes hold them. Its methods are for fibers, unless they say otherwise. */
 public final class Reads {
     private static final int PARTITIONS_AT_ONCE = 8;
 
     private final NodeContext node;
     private final ClusterView view;
+    private final Walks walks;
 
-    public Reads(NodeContext node) {
+    public Reads(NodeContext node, Walks.States states) {
+        this.walks = new Walks(node, states);
         this.node = node;
         this.view = node.view();
     }
@@ -50,9 +55,46 @@ public final class Reads {
                 .map(commit -> summarize(commit.last(), commit));
     }
 
-    /** Returns a window whose methods are for threads that are not fibers. */
+    /**
+     * Reads the latest window that this node knows of while it asks the coordinator, and reads again in the rare case
+     * that there is a later one. This is for threads that are not fibers.
+     */
+    public <T> T readLatest(Function<PublishedWindow, T> read) {
+        Supplier<Long> latest = node.fibers().begin(this::latestWindow);
+        long known = node.fibers().enterAtOnce(() -> view.progress().published());
+        if (known != CarriedState.NO_WINDOW) {
+            Supplier<T> outcome = outcomeOf(() -> read.apply(routed(known)));
+            if (known >= latest.get()) {
+                return outcome.get();
+            }
+        }
+        if (latest.get() == CarriedState.NO_WINDOW) {
+            throw EngineException.nonePublished();
+        }
+        return read.apply(open(latest.get()));
+    }
+
+    /** Runs a read now, and keeps what it returns or throws for later. */
+    private static <T> Supplier<T> outcomeOf(Supplier<T> read) {
+        try {
+            T answer = read.get();
+            return () -> answer;
+        } catch (RuntimeException e) {
+            return () -> {
+                throw e;
+            };
+        }
+    }
+
+    /** This and the window's methods are for threads that are not fibers. */
     public PublishedWindow open(long window) {
-        requireReadable(window, node.settings().keptWindows());
+        return node.fibers().enter(() -> {
+            requireReadable(window, node.settings().keptWindows());
+            return routed(window);
+        });
+    }
+
+    private PublishedWindow routed(long window) {
         return new RoutedWindow(window, node.settings().partitions()) {
             @Override
             public long total(Aggregate total) {
@@ -61,6 +103,11 @@ public final class Reads {
                         .mapToLong(Commit.Total::value)
                         .findFirst()
                         .orElse(total.identity());
+            }
+
+            @Override
+            public Rows follow(Query query, Rows start) {
+                return super.follow(query, walks.walk(window, node.catalog().numberOf(query), start));
             }
 
             @Override

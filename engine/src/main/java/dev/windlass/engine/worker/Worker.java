@@ -92,6 +92,14 @@ public final class Worker {
         return admission;
     }
 
+    /** Returns a partition's state, if it can answer now about the windows that were published by an epoch. */
+    public Optional<CarriedState> readableState(int partition, long epoch) {
+        return Optional.ofNullable(partitions.get(partition))
+                .filter(_ -> adoptedEpoch >= epoch)
+                .flatMap(Partition::state)
+                .map(StateLog::state);
+    }
+
     private void follow(int sender, Directive directive) {
         if (!view.hear(sender, directive)) {
             return;

@@ -1,5 +1,6 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.Labels;
@@ -23,16 +24,17 @@ record Accounts(Backend backend) {
     /** What one account of an answer can take, with its id or label, as it is gathered from the partitions. */
     static final int BYTES_PER_RESULT = 2 * AccountId.MAX_BYTES;
 
+    private record Found(long window, Labels labels) {}
+
     void one(Call call, Reply reply) {
         AccountId account = call.argument(AccountId::parse);
-        long window = backend.windowFor(call);
-        Labels found = backend.reader(window).lookup(AccountIds.of(account));
-        if (found.sizes()[0] == 0) {
-            throw unseen(account, window);
+        Found found = find(call, AccountIds.of(account));
+        if (found.labels().sizes()[0] == 0) {
+            throw unseen(account, found.window());
         }
         reply.writeJson(json -> {
-            json.writeStartObject().writeNumberProperty("window", window);
-            writeResult(found, 0, json);
+            json.writeStartObject().writeNumberProperty("window", found.window());
+            writeResult(found.labels(), 0, json);
             json.writeEndObject();
         });
     }
@@ -40,17 +42,24 @@ record Accounts(Backend backend) {
     void lookup(Call call, Reply reply) {
         AccountIds accounts = call.jsonField("accounts", Accounts::readIds);
         call.reserve((long) accounts.size() * BYTES_PER_RESULT);
-        long window = backend.windowFor(call);
-        Labels found = backend.reader(window).lookup(accounts);
+        Found found = find(call, accounts);
         reply.writeJson(json -> {
-            json.writeStartObject().writeNumberProperty("window", window).writeArrayPropertyStart("results");
+            json.writeStartObject()
+                    .writeNumberProperty("window", found.window())
+                    .writeArrayPropertyStart("results");
             for (int i = 0; i < accounts.size(); i++) {
                 json.writeStartObject();
-                writeResult(found, i, json);
+                writeResult(found.labels(), i, json);
                 json.writeEndObject();
             }
             json.writeEndArray().writeEndObject();
         });
+    }
+
+    private Found find(Call call, AccountIds accounts) {
+        ComponentsJob job = backend.requireComponents();
+        return backend.read(
+                call, window -> new Found(window.window(), job.reader(window).lookup(accounts)));
     }
 
     /** The {@code window} field tells this 404 from that for a window which is not published. */

@@ -1,6 +1,7 @@
 package dev.windlass.server.endpoints;
 
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.components.ComponentsJob;
@@ -20,7 +21,9 @@ import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.text.Numbers;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The node behind the endpoints. HTTP is served from the start, so that a node can say why it is not up yet. */
@@ -177,9 +180,13 @@ public final class Backend {
     }
 
     long latestWindow() {
-        return engine().latestWindow()
-                .orElseThrow(
-                        () -> new EngineException(EngineException.Reason.NOT_PUBLISHED, "No window is published yet"));
+        return engine().latestWindow().orElseThrow(EngineException::nonePublished);
+    }
+
+    /** Reads the window that a call names, or else the latest. The read may be repeated, so it must have no effect. */
+    <T> T read(Call call, Function<PublishedWindow, T> read) {
+        Optional<Long> named = call.parameter("window", Numbers::parse);
+        return named.isPresent() ? read.apply(engine().open(named.get())) : engine().readLatest(read);
     }
 
     ComponentsReader reader(long window) {

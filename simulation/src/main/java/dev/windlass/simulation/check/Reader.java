@@ -26,6 +26,8 @@ public final class Reader {
     private final Audit audit;
     private long shown = NONE;
 
+    private record Results(long window, List<String> facts) {}
+
     Reader(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
         this.cluster = cluster;
         this.settings = cluster.settings();
@@ -43,6 +45,29 @@ public final class Reader {
         return caller.ask(node, "latestWindow", engine -> {
             long shownBefore = shown;
             return showAsLatest(engine.latestWindow().orElse(NONE), shownBefore, node);
+        });
+    }
+
+    /** Reads the results of whichever window is the latest, in one call. */
+    public void latestResults(int node) {
+        caller.ask(node, "readLatest", engine -> {
+            long shownBefore = shown;
+            try {
+                Results results = engine.readLatest(window ->
+                        new Results(window.window(), cluster.workload().read(window)));
+                showAsLatest(results.window(), shownBefore, node);
+                audit.sawResults(Invariant.RESULTS_ARE_EXACT, who(node), results.window(), results.facts());
+            } catch (EngineException e) {
+                switch (e.reason()) {
+                    case NOT_PUBLISHED -> showAsLatest(NONE, shownBefore, node);
+                    case NO_LONGER_KEPT ->
+                        Invariant.KEPT_WINDOWS_CAN_BE_READ.check(
+                                shownBefore <= watermark.lastClosableWindow() - settings.keptWindows(),
+                                () -> who(node) + " had dropped the latest window");
+                    default -> throw e;
+                }
+            }
+            return true;
         });
     }
 

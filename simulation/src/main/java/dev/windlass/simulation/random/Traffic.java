@@ -89,6 +89,7 @@ final class Traffic {
             case 4 -> reader.nextWithInput(node, window - 1);
             case 5 -> reader.latest(node).filter(w -> w != Reader.NONE).ifPresent(w -> reader.results(node, w));
             // Two nodes at once, to catch one that has not heard what the other has just shown.
+            case 6 -> reader.latest(node).ifPresent(_ -> reader.latestResults(cluster.anyNode()));
             default -> reader.latest(node).ifPresent(_ -> reader.latest(cluster.anyNode()));
         }
     }

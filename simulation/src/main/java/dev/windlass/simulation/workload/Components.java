@@ -5,8 +5,10 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.Labels;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,11 +40,22 @@ public record Components(ComponentsJob job, int accounts) implements Workload {
         List<String> facts = new ArrayList<>();
         reader.labels(0, 1).forEachRemaining(page -> {
             for (int i = 0; i < page.sizes().length; i++) {
-                facts.add(fact(page.accounts().get(i), page.labels().get(i), page.sizes()[i]));
+                // A single lookup takes a way of its own, so it gives the first fact of each page.
+                facts.add(
+                        i == 0
+                                ? fact(
+                                        reader.lookup(
+                                                AccountIds.of(page.accounts().get(0))),
+                                        0)
+                                : fact(page, i));
             }
         });
         facts.add(totals(reader.accounts(), reader.components()));
         return facts;
+    }
+
+    private static String fact(Labels rows, int row) {
+        return fact(rows.accounts().get(row), rows.labels().get(row), rows.sizes()[row]);
     }
 
     private static String fact(AccountId account, AccountId label, long size) {

@@ -1,0 +1,79 @@
+package dev.windlass.components.common;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import java.util.Optional;
+
+/** Finds one account's root with a row that goes from partition to partition, and returns only at the end. */
+final class RootWalk {
+    private static final int NEXT = 0;
+
+    /** With the row's bytes: the account's id at the start, and the label at the end. */
+    private static final int ID = 1;
+
+    private static final int ACCOUNT = 2;
+    private static final int ROOT = 3;
+    private static final int SIZE = 4;
+    private static final int WIDTH = 5;
+
+    /** The account's address until it is found. */
+    private static final long NOWHERE = -1;
+
+    final Query step = new Query("root-walk", Routing.BY_ADDRESS, this::step);
+
+    private final AccountLayout layout;
+
+    RootWalk(AccountLayout layout) {
+        this.layout = layout;
+    }
+
+    /** Returns nothing for an account that the window has not seen. */
+    Optional<LabelReader.Located> locate(PublishedWindow window, AccountId account) {
+        Rows start = new Rows(WIDTH, 1);
+        start.addCopy(AccountIds.of(account).rows(), 0);
+        start.set(0, ID, account.key());
+        start.set(0, NEXT, Keys.address(Keys.partitionOf(account.key(), window.partitions()), 0));
+        start.set(0, ACCOUNT, NOWHERE);
+        Rows end = window.follow(step, start);
+        if (end.get(0, ACCOUNT) == NOWHERE) {
+            return Optional.empty();
+        }
+        Root root = new Root(end.get(0, ROOT), AccountId.read(end, 0, ID), end.get(0, SIZE));
+        return Optional.of(new LabelReader.Located(end.get(0, ACCOUNT), root));
+    }
+
+    private Rows step(Rows request, PartitionView state) {
+        TableView accounts = state.table(layout.table());
+        Rows answer = new Rows(WIDTH, 1);
+        long account = request.get(0, ACCOUNT);
+        int slot = Keys.addressIndex(request.get(0, NEXT));
+        if (account == NOWHERE) {
+            slot = accounts.find(request.get(0, ID), request.bytes(), 0, request.bytesLength(0));
+            if (slot == KeyedRows.ABSENT) {
+                answer.add(PublishedWindow.END, 0, NOWHERE);
+                return answer;
+            }
+            account = Keys.address(state.partition(), slot);
+        }
+        long parent = layout.parent(accounts, state.partition(), slot);
+        if (parent == Keys.address(state.partition(), slot)) {
+            layout.addLabel(accounts, state.table(AccountLayout.LABEL_TEXTS), slot, answer);
+            answer.set(0, ID, answer.get(0, 0));
+            answer.set(0, NEXT, PublishedWindow.END);
+            answer.set(0, ROOT, parent);
+            answer.set(0, SIZE, layout.size(accounts, slot));
+        } else {
+            answer.add(parent);
+        }
+        answer.set(0, ACCOUNT, account);
+        return answer;
+    }
+}

@@ -1,0 +1,142 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.wire.Request;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The fast way to {@linkplain PublishedWindow#follow follow} a row: each owner sends it straight on to the next, without
+ * a fiber. Nothing here waits or retries. At any obstacle the row goes back as it is, to be taken further by calls.
+ */
+public final class Walks {
+    /** After this, the row is taken to be lost. */
+    private static final long PATIENCE_MILLIS = 400;
+
+    /** Ends a walk that goes round in circles after its caller has gone. */
+    private static final int MAX_STEPS = 64;
+
+    private final NodeContext node;
+    private final States states;
+    private final Map<Long, CompletableFuture<Rows>> underWay = new HashMap<>();
+
+    /** Starts at random, so that the end of an earlier process's walk matches none. */
+    private long nextNumber;
+
+    /** This node's partitions. */
+    public interface States {
+        /** Returns a partition's state if it is here, and holds all that was published by an epoch. */
+        Optional<CarriedState> readable(int partition, long epoch);
+    }
+
+    /** What stays the same during a walk. The epoch is as in {@link Ask}. */
+    public record Route(int origin, long number, long epoch, long window, int query) {}
+
+    /** Brings a row to the owner of the partition that it names. It gets no answer. */
+    public record Walk(Route route, int steps, Rows row) implements Request<Request.Done> {}
+
+    /** Brings a row back to its origin. It gets no answer. */
+    public record Walked(long number, Rows row) implements Request<Request.Done> {}
+
+    Walks(NodeContext node, States states) {
+        this.node = node;
+        this.states = states;
+        this.nextNumber = node.platform().scheduler().random().nextLong();
+        node.rpc().serveAtOnce(Walk.class, walk -> {
+            step(walk);
+            return new Request.Done();
+        });
+        node.rpc().serveAtOnce(Walked.class, walked -> {
+            end(walked);
+            return new Request.Done();
+        });
+    }
+
+    /** Returns the row as far as it has got. This is for threads that are not fibers. */
+    Rows walk(long window, int query, Rows row) {
+        CompletableFuture<Rows> result = new CompletableFuture<>();
+        node.fibers().runInTurn(() -> start(window, query, row, result));
+        return result.join();
+    }
+
+    private void start(long window, int query, Rows row, CompletableFuture<Rows> result) {
+        if (!node.view().isInContact()) {
+            result.complete(row);
+            return;
+        }
+        Route route = new Route(node.id(), nextNumber++, node.view().plan().epoch(), window, query);
+        underWay.put(route.number(), result);
+        sendOn(new Walk(route, 0, row));
+        CompletableFuture<Void> timer = node.platform().scheduler().timer(PATIENCE_MILLIS);
+        var _ = timer.thenRun(() -> node.fibers().runInTurn(() -> end(new Walked(route.number(), row))));
+        var _ = result.thenRun(() -> timer.cancel(false));
+    }
+
+    private void sendOn(Walk walk) {
+        int[] owners = node.view().plan().owners();
+        int partition = partitionOf(walk);
+        if (partition < 0 || partition >= owners.length || walk.steps() == MAX_STEPS) {
+            sendBack(walk);
+        } else if (owners[partition] == node.id()) {
+            step(walk);
+        } else {
+            node.rpc().tell(owners[partition], walk);
+        }
+    }
+
+    private void step(Walk walk) {
+        Route route = walk.route();
+        Optional<CarriedState> state = states.readable(partitionOf(walk), route.epoch());
+        if (state.isEmpty()) {
+            sendBack(walk);
+            return;
+        }
+        Query query = node.catalog().queries().get(route.query());
+        var _ = node.platform().scheduler().compute(() -> {
+            Runnable next = answer(state.get(), query, walk);
+            node.fibers().runInTurn(next);
+        });
+    }
+
+    /** Returns what to do next, in a turn. */
+    private Runnable answer(CarriedState state, Query query, Walk walk) {
+        try {
+            Rows answer = state.answer(query, walk.row(), walk.route().window());
+            if (answer.size() == 1) {
+                return () -> sendOn(new Walk(walk.route(), walk.steps() + 1, answer));
+            }
+        } catch (EngineException _) {
+            // The origin asks again with a call, and then gets the reason.
+        }
+        return () -> sendBack(walk);
+    }
+
+    private void sendBack(Walk walk) {
+        Walked walked = new Walked(walk.route().number(), walk.row());
+        if (walk.route().origin() == node.id()) {
+            end(walked);
+        } else {
+            node.rpc().tell(walk.route().origin(), walked);
+        }
+    }
+
+    private void end(Walked walked) {
+        CompletableFuture<Rows> result = underWay.remove(walked.number());
+        if (result != null) {
+            result.complete(walked.row());
+        }
+    }
+
+    /** Is negative for {@link PublishedWindow#END}. */
+    private static int partitionOf(Walk walk) {
+        return Keys.addressPartition(walk.row().get(0, 0));
+    }
+}
