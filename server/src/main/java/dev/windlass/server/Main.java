@@ -30,6 +30,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -46,8 +47,9 @@ import picocli.CommandLine.TypeConversionException;
         description = "A streaming dataflow engine that runs lockstep loops inside each window.",
         mixinStandardHelpOptions = true,
         versionProvider = Main.Version.class,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -79,9 +81,8 @@ import picocli.CommandLine.TypeConversionException;
             BackupCommands.Restore.class,
             CredentialsCommand.class,
             TokenCommands.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -90,13 +91,28 @@ public final class Main {
             thread.getThreadGroup().uncaughtException(thread, error);
             System.exit(CommandLine.ExitCode.SOFTWARE);
         });
-        System.exit(commandLine().execute(arguments));
+        System.exit(execute(arguments));
+    }
+
+    /** Runs a command, and returns its exit code. Building the parsers of all the others would outlast a read. */
+    public static int execute(String... arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0 && command != CommandLine.HelpCommand.class)
+                .filter(command -> command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .limit(1)
+                .toList();
+        return commandLine(named.isEmpty() ? COMMANDS : named).execute(arguments);
     }
 
     /** Returns the parser for all commands. */
     public static CommandLine commandLine() {
-        return new CommandLine(new Main())
-                .registerConverter(Duration.class, converter(Durations::parse))
+        return commandLine(COMMANDS);
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
+        CommandLine parser = new CommandLine(new Main());
+        commands.forEach(parser::addSubcommand);
+        return parser.registerConverter(Duration.class, converter(Durations::parse))
                 .registerConverter(ComponentsJob.class, converter(ComponentsJob::named))
                 .registerConverter(NodeAddress.class, converter(Addresses::parseOrNone))
                 .registerConverter(Retention.class, converter(Retention::parse))

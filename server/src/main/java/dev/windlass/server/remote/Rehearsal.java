@@ -41,8 +41,7 @@ public final class Rehearsal {
         node.start();
         try {
             String url = " --url=http://127.0.0.1:" + node.getAddress().getPort();
-            return COMMANDS.stream()
-                    .allMatch(command -> Main.commandLine().execute((command + url).split(" ", -1)) == 0);
+            return COMMANDS.stream().allMatch(command -> Main.execute((command + url).split(" ", -1)) == 0);
         } finally {
             node.stop(0);
         }
