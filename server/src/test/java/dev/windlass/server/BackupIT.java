@@ -6,6 +6,7 @@ import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,13 +15,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Backs up real clusters, and restores them onto other numbers of nodes. */
 class BackupIT {
-    private static final int WINDOW_MILLIS = 60_000;
+    private static final int WINDOW_MILLIS = 1_000;
     private static final int ACCOUNTS = 30_000;
+    private static final Path SAMPLE = Launch.LAUNCHER.resolveSibling("server/src/test/resources/backups/format-1");
 
     @TempDir
     private Path directory;
@@ -29,7 +32,7 @@ class BackupIT {
     void fiveNodesWithOneKilledBecomeThree() throws IOException {
         List<String> original;
         List<String> afterwards;
-        try (RunningCluster five = create("five", 5, "--clock", "manual")) {
+        try (RunningCluster five = create("five", 5, "--clock", "manual", "--window", "1s")) {
             IntStream.range(0, 3).forEach(window -> publish(five, window, ""));
             five.ask(0, node -> node.post("/v1/watchlists/cards/add", accounts("7", "card:7")))
                     .text();
@@ -63,7 +66,7 @@ class BackupIT {
     void oneNodeWithTextIdsBecomesFiveThatGoLive() throws IOException {
         String prefix = "карта:";
         List<String> original;
-        try (RunningCluster one = create("one", 1, "--clock", "manual")) {
+        try (RunningCluster one = create("one", 1, "--clock", "manual", "--window", "1s", "--grace", "2s")) {
             IntStream.range(0, 2).forEach(window -> publish(one, window, prefix));
             one.ask(0, node -> node.post("/v1/watchlists/cards/add", accounts(prefix + 7)))
                     .text();
@@ -71,16 +74,8 @@ class BackupIT {
             original = answers(one, 1, prefix);
         }
 
-        RunningCluster five = create("five", 5, "--for-backup", backup().toString(), "--secure");
-        try (five) {
-            Map<String, String> login = Map.of(
-                    "WINDLASS_URL", "https://127.0.0.1:" + five.port(),
-                    "WINDLASS_TOKEN",
-                            Files.readString(directory.resolve("five/data/credentials/admin.token"))
-                                    .strip(),
-                    "WINDLASS_CA",
-                            directory.resolve("five/data/credentials/ca.pem").toString());
-            Launch restore = Launch.startWith(login, Launch.LAUNCHER, directory, "restore", backup());
+        try (RunningCluster five = create("five", 5, "--for-backup", backup().toString())) {
+            Launch restore = windlass(five, "restore", backup());
             RunningCluster.await(
                     "the restore",
                     () -> !five.get(0, "/v1/watchlists")
@@ -90,16 +85,20 @@ class BackupIT {
             five.process(1).destroyForcibly();
             restore.output();
             assertThat(answers(five, 1, prefix)).isEqualTo(original);
-        }
-        try (RunningCluster resumed = five.resume()) {
-            assertThat(answers(resumed, 1, prefix)).isEqualTo(original);
-            List<String> labels = sorted(resumed, "/v1/labels");
-            resumed.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}"))
-                    .text();
+
+            List<String> labels = sorted(five, "/v1/labels");
+            five.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}")).text();
             RunningCluster.await(
                     "the present",
-                    () -> resumed.get(0, "/v1/status").json().path("published").asLong(0) > 1);
-            assertThat(sorted(resumed, "/v1/labels")).isEqualTo(labels);
+                    () -> five.get(0, "/v1/status").json().path("published").asLong(0) > 1);
+            assertThat(sorted(five, "/v1/labels")).isEqualTo(labels);
+            RunningCluster.await("a live link to be published", () -> {
+                long now = System.currentTimeMillis();
+                five.send(0, "live-" + now, prefix + 19 + ",5," + now);
+                return five.get(0, "/v1/accounts/" + Caller.escape(prefix + 1))
+                        .text()
+                        .contains("\"label\":\"5\"");
+            });
         }
     }
 
@@ -114,14 +113,43 @@ class BackupIT {
             windlass(bfs, "backup", backup()).output();
             assertThat(windlass(bfs, "backup", backup()).failure()).contains("never overwrites");
             hops = sorted(bfs, "/v1/stores/hops");
-        }
-        try (RunningCluster components = create("components", 1, "--clock", "manual")) {
-            assertThat(windlass(components, "restore", backup()).failure())
-                    .contains("job is bfs, and this cluster's is contraction", "--param=source=1");
+            assertThat(windlass(bfs, "restore", SAMPLE).failure())
+                    .contains("job is contraction, and this cluster's is bfs", "--partitions 2");
         }
         try (RunningCluster two = create("two", 2, "--for-backup", backup().toString())) {
             windlass(two, "restore", backup()).output();
             assertThat(sorted(two, "/v1/stores/hops")).isEqualTo(hops).hasSizeGreaterThan(3);
+        }
+    }
+
+    /** If this fails after a change of format, teach the code to read the old one. The sample is never written again. */
+    @Test
+    void aBackupOfFormat1IsRestoredAndOutlastsARestart() throws IOException {
+        RunningCluster restored = create("sample", 1, "--for-backup", SAMPLE.toString());
+        try (restored) {
+            windlass(restored, "restore", SAMPLE).output();
+        }
+        try (RunningCluster cluster = restored.resume()) {
+            assertThat(cluster.get(0, "/v1/windows/1/merges").rowsUnder("old_label,label,size"))
+                    .containsExactlyInAnyOrder("20,7,4", "30,30,2", "31,30,2");
+            cluster.send(0, "next", "é,card:9,120000");
+            assertThat(cluster.publish(2).get("components").asInt()).isEqualTo(2);
+            assertThat(cluster.get(0, "/v1/path?from=%C3%A9&to=20")
+                            .json()
+                            .get("links")
+                            .findValuesAsString("time"))
+                    .containsExactly("120000", "1000", "60001", "2000");
+
+            Caller node = cluster.node(0);
+            try (Stream<String> events = node.send(
+                            node.request("/v1/watchlists/case/events?window=0"), BodyHandlers.ofLines())
+                    .body()) {
+                assertThat(events.limit(20)
+                                .filter(line -> line.startsWith("data:"))
+                                .findFirst()
+                                .orElseThrow())
+                        .contains("\"window\":2", "\"size\":5", "\"previous_size\":4");
+            }
         }
     }
 
