@@ -40,7 +40,10 @@ Records cost about the same as boxed primitives, and both take about twice as lo
 calls for each message more than in the method handles. docs/benchmarks.md has all six runs, with those that missed the
 targets while the machine's load average was in the hundreds.
 
-## Not done
+## Strings as keys
 
-Windows of a job with no carried state still loop one after another. Running them together needs several windows behind one
-barrier, and an exchange whose barriers are not totally ordered by window.
+PageRank with keys such as `card:1234567` took 51 and 54 CPU seconds on 6 million edges, against 13 and 14 with longs, on six
+busy cores. On 20 million edges it was 146 against 61, in one run. A third of a profile was the engine's fold, which messages
+with bytes still go through, so the sender's cache was taught to hold such keys. That gave 55 and 50 s, and longs got slower,
+so it was dropped. The rest is spread evenly over decoding each neighbour, encoding it again, hashing it and comparing bytes.
+Only a dictionary that turns a loop's keys into numbers once would remove that, and it has not been built.
