@@ -61,7 +61,7 @@ waits 30 ms for each partition. That guess is not confirmed.
 
 200 exports of 11 million labels each, one from each node, had not finished after four minutes. Each page of an export follows its
 accounts to their roots, which asks all 200 nodes for a few rows each. Nodes were also dying meanwhile, and a broken export starts
-again. We did not separate the two.
+again. We did not separate the two. [exporting-labels.md](exporting-labels.md) has what we found later.
 
 ## 1,000 nodes run, slowly
 
