@@ -33,7 +33,7 @@ public final class NodeChanges {
         return post("replace", Map.of("id", id, "address", address));
     }
 
-    /** Drops a step that has not begun. */
+    /** Drops a step that has not begun, or a retirement that is not complete. */
     public NodeListing cancel() {
         return post("cancel", Map.of());
     }

@@ -70,7 +70,8 @@ public final class KnownNodes {
         } else if (served && id < heard.size() && !isListed(heard)) {
             depart(new Departure(
                     Departure.STAY_DOWN,
-                    "it has been replaced by the node at " + heard.addressOf(id) + ". Its data is no longer needed"));
+                    "it has been replaced by the node at " + heard.addressOf(id)
+                            + ". Its data is no longer needed, and must be removed before this machine joins again"));
         }
         notifyAll();
     }

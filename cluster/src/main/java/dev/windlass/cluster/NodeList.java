@@ -26,7 +26,7 @@ public record NodeList(long cluster, int version, int voterChanges, List<Entry> 
         public static final Entry RETIRED = new Entry(NodeAddress.NONE, State.RETIRED);
     }
 
-    /** The states follow each other in this order. */
+    /** A node's part in the cluster. Only the last state is final. */
     public enum State {
         MEMBER,
         /** It still runs, but takes no new copies. */

@@ -57,9 +57,12 @@ final class Steps {
                 : announce(list, new Step(List.of(new Newcomer(id, address)), List.of()));
     }
 
+    /** A retiring node stays, with the copies that it has left. That is the way out if the others have no room. */
     static NodeList cancel(NodeList list) {
-        require(list.nodes(State.RETIRING).isEmpty(), "The retirement has begun, and cannot be cancelled");
-        return list.isChanging() ? next(list, list.entries(), Step.NONE) : list;
+        List<Entry> entries = list.entries().stream()
+                .map(entry -> entry.state() == State.RETIRING ? new Entry(entry.address(), State.MEMBER) : entry)
+                .toList();
+        return list.isChanging() ? next(list, entries, Step.NONE) : list;
     }
 
     /** Lets the newcomers in, and has the leavers begin to retire. */
@@ -96,7 +99,7 @@ final class Steps {
                 list.size() >= MIN_NODES,
                 "A cluster of fewer than " + MIN_NODES + " nodes cannot be changed safely."
                         + " Back it up, and restore it onto a larger one");
-        require(!list.isChanging(), "Another step is under way. Wait for it, or cancel it if it has not begun");
+        require(!list.isChanging(), "Another step is under way. Wait for it, or cancel it");
         try {
             NodeAddress.requireSeparatePorts(Stream.concat(
                             list.addresses().stream(), step.newcomers().stream().map(Newcomer::address))

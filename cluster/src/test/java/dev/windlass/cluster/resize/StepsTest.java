@@ -57,7 +57,8 @@ class StepsTest {
         assertRefused(() -> Steps.replace(listOf(5), 0, new NodeAddress("host-1", 7405)), "overlap");
         assertRefused(() -> Steps.add(listOf(5), List.of(SPARE, SPARE)), "overlap");
         assertRefused(() -> Steps.replace(announced, 0, SPARE), "Another step");
-        assertRefused(() -> Steps.cancel(Steps.begin(announced)), "has begun");
+        assertThat(Steps.cancel(Steps.begin(announced)).entries())
+                .isEqualTo(listOf(7).entries());
         assertThat(Steps.cancel(announced).isChanging()).isFalse();
     }
 

@@ -185,9 +185,12 @@ final class LocalCluster {
             return;
         }
         try {
-            LocalNodes before = nodes;
-            nodes = nodes.refreshed();
-            forgetLeavers(before);
+            LocalNodes next = nodes.refreshed();
+            if (next.latest().version() > nodes.latest().version()) {
+                clearNewcomers(next);
+                nodes = next;
+                started.keySet().retainAll(next.membersAndNewcomers());
+            }
             started.values().removeIf(node -> hasAskedForRestart(node.process()));
             if (startMissingNodes() || !nodes.members().equals(listed)) {
                 writeListing();
@@ -197,13 +200,20 @@ final class LocalCluster {
         }
     }
 
-    /** A member that leaves ends by itself, but a newcomer whose step is cancelled would wait for ever. */
-    private void forgetLeavers(LocalNodes before) throws IOException {
-        List<Node> staying = nodes.membersAndNewcomers();
-        for (Node node : before.membersAndNewcomers()) {
-            Started gone = staying.contains(node) ? null : started.remove(node);
-            if (gone != null && !before.members().contains(node)) {
-                gone.process().destroyForcibly().onExit().join();
+    /**
+     * Ends a newcomer whose step is cancelled, which would wait for ever, and makes room for one that is announced, whose
+     * name may have been in use before. A member that leaves ends by itself.
+     */
+    private void clearNewcomers(LocalNodes next) throws IOException {
+        List<Node> before = nodes.membersAndNewcomers();
+        List<Node> after = next.membersAndNewcomers();
+        for (Node node : Stream.concat(before.stream(), after.stream()).toList()) {
+            boolean isMember = nodes.members().contains(node) || next.members().contains(node);
+            if (!isMember && before.contains(node) != after.contains(node)) {
+                Optional.ofNullable(started.get(node))
+                        .ifPresent(last ->
+                                last.process().destroyForcibly().onExit().join());
+                PidFile.killOwner(directory.pidFile(node.name()));
                 DurableFiles.deleteTree(directory.data(node.name()));
             }
         }

@@ -146,7 +146,7 @@ public final class NodesCommands {
         }
     }
 
-    @Command(name = "cancel", description = "Drop a step that has not begun.")
+    @Command(name = "cancel", description = "Drop a step that has not begun, or a retirement that is not complete.")
     static final class Cancel extends RemoteCommand {
         @Override
         int run(WindlassClient client) {

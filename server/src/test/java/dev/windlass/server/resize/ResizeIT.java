@@ -81,6 +81,7 @@ class ResizeIT {
             restart(first.get(1));
             awaitSettled(load);
             load.stop();
+            load.verify();
 
             cluster.close();
             cluster = cluster.resume();

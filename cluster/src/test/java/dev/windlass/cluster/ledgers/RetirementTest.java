@@ -1,0 +1,56 @@
+package dev.windlass.cluster.ledgers;
+
+import static dev.windlass.cluster.ledgers.Samples.assertHolds;
+import static dev.windlass.cluster.ledgers.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.metadata.ZooKeeperClient;
+import dev.windlass.engine.platform.Ledgers;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RetirementTest {
+    private static final List<Integer> LEAVERS = List.of(3, 4, 5);
+
+    /** No node is told of the new list, so each finds out only when the catalog refuses its next change. */
+    @Test
+    void aLedgerThatIsWhollyOnRetiringNodesMovesAndNoNewOneGoesThere(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 6).startAll();
+                ZooKeeperClient voters = new ZooKeeperClient(cluster.config(0))) {
+            cluster.node(3).avoid(Set.of(0, 1, 2));
+            Ledgers.Writer open = write(cluster.node(3), 30);
+            cluster.node(3).avoid(Set.of());
+            assertThat(cluster.holders(open.id())).hasSameElementsAs(LEAVERS);
+
+            NodeConfig config = cluster.config(0);
+            NodeRegister register = new NodeRegister(config.known(), voters);
+            assertThat(register.replace(
+                            config.known().list(), withLeavers(config.known().list())))
+                    .isTrue();
+            assertThat(register.isDrained(3)).isFalse();
+            for (int node = 0; node < 6; node++) {
+                assertThat(cluster.holders(cluster.awaitCreate(node).id())).doesNotContainAnyElementsOf(LEAVERS);
+            }
+
+            for (int node : LEAVERS) {
+                TestCluster.await("node " + node + " holds nothing", () -> register.isDrained(node));
+            }
+            cluster.stopAllBut(0);
+            assertHolds(cluster.node(0).seal(open.id()).join(), 30);
+        }
+    }
+
+    private static NodeList withLeavers(NodeList list) {
+        List<NodeList.Entry> entries = IntStream.range(0, list.size())
+                .mapToObj(node -> new NodeList.Entry(
+                        list.addressOf(node), LEAVERS.contains(node) ? NodeList.State.RETIRING : NodeList.State.MEMBER))
+                .toList();
+        return new NodeList(list.cluster(), 1, 0, entries, NodeList.Step.NONE);
+    }
+}
