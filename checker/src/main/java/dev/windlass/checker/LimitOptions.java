@@ -44,6 +44,9 @@ final class LimitOptions {
     @Option(names = "--min-faults", paramLabel = "N", description = "Fail if the history holds fewer faults.")
     private long minFaults;
 
+    @Option(names = "--min-resizes", paramLabel = "N", description = "Fail if the cluster's nodes changed fewer times.")
+    private long minResizes;
+
     /** Prints the report, and returns the exit code. */
     int verify(Path history, @Nullable Duration knownClockError) throws IOException {
         var limits = new Limits(
@@ -53,7 +56,8 @@ final class LimitOptions {
                 maxLateShare,
                 minLinks,
                 minWindows,
-                minFaults);
+                minFaults,
+                minResizes);
         Report report = Verifier.verify(HistoryFile.read(history), limits);
         command.commandLine().getOut().println(report);
         return report.passed() ? 0 : 1;

@@ -19,10 +19,22 @@ class FaultsIT {
         assertPasses(directory, "brief", "--min-faults=4");
     }
 
-    /** Long enough for one source to be killed. */
+    @Test
+    void aSecuredClusterKeepsEveryPromiseThroughAResize(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        assertPasses(directory, "brief-resize", "--secure", "--min-resizes=2");
+    }
+
+    /** Long enough for one source to be killed, and for one partition to lag. Then a backup is restored. */
     @Test
     void linksFromKafkaCountOnceThoughASourceIsKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        assertPasses(directory, "none", "--clock=kafka-wall", "--nodes=1", "--duration=20s", "--min-faults=1");
+        assertPasses(
+                directory,
+                "none",
+                "--clock=kafka-wall",
+                "--nodes=1",
+                "--duration=20s",
+                "--min-faults=2",
+                "--restore-onto=2");
     }
 
     private static void assertPasses(Path directory, String scenario, String... options) {
@@ -32,7 +44,7 @@ class FaultsIT {
                 scenario,
                 "--dir=" + directory.resolve("run"),
                 "--launcher=" + Path.of(System.getProperty("windlass.root"), "windlass"),
-                "--port=" + FreePorts.forNodes(5),
+                "--port=" + FreePorts.forNodes(6),
                 "--window=2s",
                 "--rate=1000",
                 "--min-windows=10",

@@ -3,6 +3,7 @@ package dev.windlass.checker.faults;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.record.Clock;
 import dev.windlass.checker.record.Nodes;
+import dev.windlass.checker.record.Roster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -11,16 +12,22 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import tools.jackson.databind.JsonNode;
 
 /** The single faults. Each records itself, and ends with its nodes running again unless it says otherwise. */
 public final class Injector {
     /** The cluster did not recover, so further faults would go beyond what it promises to survive. */
     static final class StalledException extends Exception {}
+
+    interface Probe<T> {
+        Optional<T> ask() throws IOException, InterruptedException;
+    }
 
     enum Disk {
         WIPE,
@@ -49,21 +56,33 @@ public final class Injector {
         return random;
     }
 
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    Nodes nodes() {
+        return nodes;
+    }
+
     List<Integer> allNodes() {
-        return IntStream.range(0, nodes.count()).boxed().toList();
+        return cluster.members();
     }
 
     /** Half the time the coordinator, if a node names one. */
     int victim() throws InterruptedException {
-        int drawn = random.nextInt(nodes.count());
+        List<Integer> all = allNodes();
+        int drawn = all.get(random.nextInt(all.size()));
         if (random.nextBoolean()) {
-            for (int node : allNodes()) {
-                var status = nodes.status(node)
-                        .filter(json -> json.path("coordinator").isInt());
+            for (int node : all) {
+                var status =
+                        status(node).filter(json -> json.path("coordinator").isInt());
                 if (status.isPresent()) {
                     int coordinator = status.get().required("coordinator").intValue();
                     say("the coordinator is node " + coordinator);
-                    return coordinator;
+                    return all.stream()
+                            .filter(member -> cluster.id(member) == coordinator)
+                            .findAny()
+                            .orElse(drawn);
                 }
             }
         }
@@ -71,7 +90,12 @@ public final class Injector {
     }
 
     int another(int node) {
-        return (node + random.nextInt(1, nodes.count())) % nodes.count();
+        List<Integer> all = allNodes();
+        return all.get((all.indexOf(node) + random.nextInt(1, all.size())) % all.size());
+    }
+
+    Optional<JsonNode> status(int node) throws InterruptedException {
+        return nodes.status(nodes.meet(cluster.url(node)));
     }
 
     void kill(String kind, List<Integer> victims, long downMs) throws IOException, InterruptedException {
@@ -87,8 +111,12 @@ public final class Injector {
     }
 
     void pause(int node, long pausedMs) throws IOException, InterruptedException {
+        pause("pause", node, pausedMs);
+    }
+
+    void pause(String kind, int node, long pausedMs) throws IOException, InterruptedException {
         restartCrashed(allNodes(), List.of());
-        note("pause", List.of(node));
+        note(kind, List.of(node));
         freeze(node, pausedMs);
     }
 
@@ -175,21 +203,51 @@ public final class Injector {
             }
             restartCrashed(allNodes(), mayStop);
             if (Clock.nowMs() > deadlineMs) {
-                stalled("not fully replicated after " + patience.toSeconds() + " s");
-                for (int node : allNodes()) {
-                    say("status of node " + node + ": " + nodes.status(node).orElse(null));
-                }
-                throw new StalledException();
+                throw gaveUpOn("full replication");
             }
             Thread.sleep(200);
         }
         say("fully replicated");
     }
 
+    /** Asks until there is an answer. */
+    <T> T await(String what, Probe<T> probe) throws IOException, InterruptedException, StalledException {
+        long deadlineMs = Clock.nowMs() + patience.toMillis();
+        while (Clock.nowMs() <= deadlineMs) {
+            Optional<T> answer = probe.ask();
+            if (answer.isPresent()) {
+                return answer.get();
+            }
+            Thread.sleep(20);
+        }
+        throw gaveUpOn(what);
+    }
+
+    /** Waits for a process to end by itself, as it must, with a certain status. */
+    void awaitExit(int process, int status, String what) throws InterruptedException, StalledException {
+        OptionalInt ended = cluster.awaitExit(process, patience);
+        if (ended.isEmpty()) {
+            throw gaveUpOn("the exit of " + what);
+        }
+        if (ended.getAsInt() != status) {
+            stalled("%s, process %d, exited with %d and not %d".formatted(what, process, ended.getAsInt(), status));
+            throw new StalledException();
+        }
+    }
+
+    private StalledException gaveUpOn(String what) throws InterruptedException {
+        stalled("waited " + patience.toSeconds() + " s in vain for " + what);
+        for (int node : allNodes()) {
+            say("status of node " + node + ": " + status(node).orElse(null));
+        }
+        say("nodes: " + Roster.ask(nodes).orElse(null));
+        return new StalledException();
+    }
+
     /** Every node must say so, since one alone may not have noticed the last fault yet. */
     private boolean isFullyReplicated() throws InterruptedException {
         for (int node : allNodes()) {
-            if (nodes.status(node)
+            if (status(node)
                     .filter(json -> json.path("fully_replicated").asBoolean(false))
                     .isEmpty()) {
                 return false;
@@ -198,8 +256,7 @@ public final class Injector {
         return true;
     }
 
-    private void restartCrashed(List<Integer> processes, List<Integer> excused)
-            throws IOException, InterruptedException {
+    void restartCrashed(List<Integer> processes, List<Integer> excused) throws IOException, InterruptedException {
         for (int node : processes) {
             if (!cluster.isAlive(node) && !excused.contains(node)) {
                 stalled("process " + node + " exited by itself");
@@ -209,14 +266,14 @@ public final class Injector {
         }
     }
 
-    private void start(List<Integer> stopped) throws IOException {
+    void start(List<Integer> stopped) throws IOException {
         for (int node : stopped) {
             cluster.start(node);
         }
         say("start " + stopped);
     }
 
-    private void note(String kind, List<Integer> victims) {
+    void note(String kind, List<Integer> victims) {
         history.accept(new Event.Fault(Clock.nowUs(), kind, victims));
         say(kind + " " + victims);
     }
@@ -226,7 +283,7 @@ public final class Injector {
         say(problem);
     }
 
-    private void say(String line) {
+    void say(String line) {
         log.println(Instant.ofEpochMilli(Clock.nowMs()) + " " + line);
         log.flush();
     }

@@ -12,7 +12,12 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,20 +28,26 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
 
-    private record Node(URI url, Path data) {}
+    private static final int PORTS_PER_NODE = 10;
+
+    private record Node(int id, URI url, Path data) {}
 
     private record Program(List<String> command, String name) {}
 
     private final Path root;
     private final Path logs;
     private final Process launcher;
-    private final List<Node> nodes = new ArrayList<>();
 
-    /** Like the next, by the number of the process: the nodes come first. */
-    private final List<Program> programs = new ArrayList<>();
+    /** Like the next three, by the number of the process. The first nodes have their ids as numbers. */
+    private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+
+    private final Map<Integer, Process> children = new ConcurrentHashMap<>();
+    private final List<Program> programs = new CopyOnWriteArrayList<>();
 
     private final List<ProcessHandle> processes = new CopyOnWriteArrayList<>();
+    private final List<Integer> members = new CopyOnWriteArrayList<>();
     private final Thread onExit = new Thread(this::killAll);
+    private int portsTaken;
 
     /** Runs {@code command} with {@code --data} under {@code directory}, where the processes' output goes too. */
     public LocalCluster(List<String> command, Path directory) throws IOException, InterruptedException {
@@ -71,14 +82,76 @@ public final class LocalCluster implements AutoCloseable {
                             .map(JsonNode::stringValue)
                             .toList(),
                     "node-" + nodes.size()));
-            nodes.add(new Node(
-                    URI.create(node.required("url").stringValue()),
-                    Path.of(node.required("data").stringValue())));
+            int id = nodes.size();
+            members.add(id);
+            nodes.put(
+                    id,
+                    new Node(
+                            id,
+                            URI.create(node.required("url").stringValue()),
+                            Path.of(node.required("data").stringValue())));
         }
     }
 
     public List<URI> urls() {
-        return nodes.stream().map(Node::url).toList();
+        return members.stream().map(this::url).toList();
+    }
+
+    /** Returns the first of enough ports for some more nodes, after all that are taken. */
+    public int takePorts(int nodeCount) {
+        portsTaken = Math.max(portsTaken, nodes.size() * PORTS_PER_NODE);
+        int first = url(0).getPort() + portsTaken;
+        portsTaken += nodeCount * PORTS_PER_NODE;
+        return first;
+    }
+
+    /** The processes that are meant to be running nodes. */
+    List<Integer> members() {
+        return List.copyOf(members);
+    }
+
+    /** Starts a node as on a new machine: with the first node's options, but its own id, list of nodes and files. */
+    int startNewcomer(int id, URI url, String nodesOption) throws IOException {
+        String name = "node-" + id + "-at-" + url.getPort();
+        Path data = root.resolve(name);
+        Map<String, Object> own = Map.of(
+                "--id", id,
+                "--nodes", nodesOption,
+                "--data", data,
+                "--log", root.resolve("logs").resolve(name + ".log"),
+                "--pid-file", root.resolve(name + ".pid"));
+        var command = new ArrayList<>(programs.getFirst().command());
+        own.forEach((option, value) -> command.set(command.indexOf(option) + 1, value.toString()));
+        int node = startBeside(command, name);
+        nodes.put(node, new Node(id, url, data));
+        members.add(node);
+        return node;
+    }
+
+    void noteLeaving(int node) {
+        members.remove(Integer.valueOf(node));
+    }
+
+    /** Ends {@code windlass cluster}, which would itself start the nodes that are announced. No node may be running. */
+    void endLauncher() {
+        launcher.destroyForcibly().onExit().join();
+    }
+
+    int id(int node) {
+        return node(node).id();
+    }
+
+    URI url(int node) {
+        return node(node).url();
+    }
+
+    private Node node(int number) {
+        return Objects.requireNonNull(nodes.get(number));
+    }
+
+    /** The option that points a {@code windlass} command at the nodes. */
+    String urlOption() {
+        return urls().stream().map(URI::toString).collect(Collectors.joining(",", "--url=", ""));
     }
 
     public Login login() throws IOException {
@@ -86,7 +159,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     Path data(int node) {
-        return nodes.get(node).data();
+        return node(node).data();
     }
 
     boolean isAlive(int node) {
@@ -102,13 +175,19 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     void start(int node) throws IOException {
-        processes.set(node, launch(programs.get(node)));
+        processes.set(node, launch(node));
+    }
+
+    /** Waits for a process that this object started itself, and returns its exit status, or none if it runs on. */
+    OptionalInt awaitExit(int process, Duration limit) throws InterruptedException {
+        Process child = Objects.requireNonNull(children.get(process));
+        return child.waitFor(limit) ? OptionalInt.of(child.exitValue()) : OptionalInt.empty();
     }
 
     /** Starts a process that is no node, and returns the number by which it is killed, paused and started as one is. */
-    int startBeside(List<String> command, String name) throws IOException {
+    synchronized int startBeside(List<String> command, String name) throws IOException {
         programs.add(new Program(command, name));
-        processes.add(launch(programs.getLast()));
+        processes.add(launch(programs.size() - 1));
         return processes.size() - 1;
     }
 
@@ -136,9 +215,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Ends the program's log with its exit status, which is all that one killed from outside leaves behind. */
-    private ProcessHandle launch(Program program) throws IOException {
+    private ProcessHandle launch(int number) throws IOException {
+        Program program = programs.get(number);
         String log = program.name() + ".log";
         Process process = spawn(program.command(), log);
+        children.put(number, process);
         var _ = process.onExit().thenAccept(ended -> {
             try {
                 Files.writeString(
@@ -151,8 +232,14 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Process spawn(List<String> command, String log) throws IOException {
-        return new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        var builder = new ProcessBuilder(command);
+        Path credentials = root.resolve("credentials");
+        if (Files.exists(credentials)) {
+            builder.environment().put("WINDLASS_TOKEN", Objects.requireNonNull(login().token()));
+            builder.environment()
+                    .put("WINDLASS_CA", credentials.resolve("ca.pem").toString());
+        }
+        return builder.redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logs.resolve(log).toFile()))
                 .start();
     }

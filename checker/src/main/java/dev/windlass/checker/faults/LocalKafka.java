@@ -2,13 +2,11 @@ package dev.windlass.checker.faults;
 
 import dev.windlass.checker.record.Topic;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 
 /** A real Kafka broker, and the {@code windlass kafka} processes that feed a local cluster from it. */
@@ -19,18 +17,18 @@ public final class LocalKafka {
     private final String brokers;
     private final List<String> source;
 
-    /** Starts the broker, on {@code port} and the one after it. All processes end with the cluster's. */
-    public LocalKafka(LocalCluster cluster, Path directory, int port, String launcher, Duration grace)
+    /** Starts the broker, on two of the ports after the cluster's. All processes end with the cluster's. */
+    public LocalKafka(LocalCluster cluster, Path directory, String launcher, Duration grace)
             throws IOException, InterruptedException {
         this.cluster = cluster;
+        int port = cluster.takePorts(1) + 1;
         this.brokers = "127.0.0.1:" + port;
-        String urls = cluster.urls().stream().map(URI::toString).collect(Collectors.joining(","));
         this.source = List.of(
                 launcher,
                 "kafka",
                 Topic.NAME,
                 "--brokers=" + brokers,
-                "--url=" + urls,
+                cluster.urlOption(),
                 "--grace=" + grace.toMillis() + "ms",
                 "--live");
         String config = Files.writeString(directory.resolve("kafka.properties"), """
@@ -42,6 +40,9 @@ public final class LocalKafka {
                 log.dirs=%3$s
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                transaction.state.log.num.partitions=1
                 """.formatted(
                                 brokers, port + 1, directory.resolve("kafka")))
                 .toString();

@@ -2,6 +2,7 @@ package dev.windlass.checker.faults;
 
 import dev.windlass.checker.faults.Injector.Disk;
 import dev.windlass.checker.faults.Injector.StalledException;
+import dev.windlass.checker.faults.Resizer.Leaver;
 import dev.windlass.checker.record.Clock;
 import dev.windlass.checker.traffic.Traffic;
 import java.io.IOException;
@@ -24,6 +25,10 @@ public enum Scenario {
     BRIEF,
     /** Wiped, rolled-back and damaged disks, also while another node is down. */
     DISKS,
+    /** Rounds of adding, replacing, restarting and retiring nodes, with faults in each step and between steps. */
+    RESIZE,
+    /** A node is added and then retired, with a fault in each step. */
+    BRIEF_RESIZE,
     KILL_EVERY_WINDOW,
     PAUSE_EVERY_WINDOW,
     /** A node is killed and never returns. */
@@ -35,6 +40,10 @@ public enum Scenario {
 
     private interface Step {
         void run() throws IOException, InterruptedException, StalledException;
+    }
+
+    public boolean resizes() {
+        return this == RESIZE || this == BRIEF_RESIZE;
     }
 
     public void run(Injector faults, Traffic traffic, Duration duration) throws IOException, InterruptedException {
@@ -90,6 +99,14 @@ public enum Scenario {
                 faults.kill("kill-all", faults.allNodes(), 1000);
             }
             case DISKS -> inRounds(diskFaults(faults), faults.random(), endMs);
+            case RESIZE -> resizeInRounds(faults, endMs);
+            case BRIEF_RESIZE -> {
+                Resizer resizer = Resizer.takeOver(faults);
+                int added = resizer.add(Math.max(
+                                1, Resizer.VOTERS + 1 - faults.allNodes().size()))
+                        .getLast();
+                resizer.retire(added, Leaver.RUNNING);
+            }
             case KILL_EVERY_WINDOW -> {
                 while (awaitClose(faults.random(), traffic) < endMs) {
                     faults.kill("kill", List.of(faults.victim()), downMs);
@@ -111,6 +128,28 @@ public enum Scenario {
                 Thread.sleep(CALM_MS + 2 * traffic.windowMs());
             }
         }
+    }
+
+    private static void resizeInRounds(Injector faults, long endMs)
+            throws IOException, InterruptedException, StalledException {
+        SplittableRandom random = faults.random();
+        Resizer resizer = Resizer.takeOver(faults);
+        List<Step> between = processFaults(faults);
+        List<Leaver> leavers = List.of(Leaver.values());
+        int turn = random.nextInt(leavers.size());
+        do {
+            List<Integer> added = resizer.add(
+                    2 + Math.max(0, Resizer.VOTERS - faults.allNodes().size()));
+            between.get(random.nextInt(between.size())).run();
+            resizer.replaceVoter(leavers.get(turn++ % leavers.size()));
+            between.get(random.nextInt(between.size())).run();
+            resizer.retire(added.getLast(), leavers.get(turn++ % leavers.size()));
+            // If the step left an entry with too few copies, this may take the last of them.
+            faults.harm(Disk.WIPE, false);
+            resizer.restartInTurn();
+            resizer.retire(added.get(added.size() - 2), leavers.get(turn++ % leavers.size()));
+            between.get(random.nextInt(between.size())).run();
+        } while (Clock.nowMs() < endMs);
     }
 
     private static List<Step> processFaults(Injector faults) {
@@ -150,7 +189,7 @@ public enum Scenario {
 
     /** Sleeps until about when the next window is due, where a fault delays it most, and returns the time. */
     private static long awaitClose(SplittableRandom random, Traffic traffic) throws InterruptedException {
-        long dueMs = (traffic.window(Clock.nowMs() - traffic.graceMs()) + 1) * traffic.windowMs() + traffic.graceMs();
+        long dueMs = traffic.dueMs(traffic.window(Clock.nowMs() - traffic.graceMs()));
         Clock.sleepUntil(dueMs + random.nextLong(-300, 200));
         return Clock.nowMs();
     }

@@ -58,6 +58,12 @@ public sealed interface Event {
     /** A reply that the interface does not allow, whatever the state of the cluster. */
     record Malformed(Call call, String request, String problem) implements Event {}
 
+    /** The nodes that make up the cluster have changed to these. */
+    record Resized(long atUs, List<Integer> members) implements Event {}
+
+    /** A read of a cluster that was restored from a backup, when its latest window had to be {@code window}. */
+    record RestoredRead(long window, Read read) implements Event {}
+
     record Fault(long atUs, String kind, List<Integer> nodes) implements Event {}
 
     /** The cluster did not do in time what it must do by itself. */

@@ -14,7 +14,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** A history on disk: a line with the version, then JSON lines with the run and each event. */
 public final class HistoryFile implements Closeable {
     /** The version also covers how batches expand to links. */
-    private static final String FORMAT = "windlass-history 1";
+    private static final String FORMAT = "windlass-history 2";
+
+    /** It only lacks some kinds of event. */
+    private static final String FIRST_FORMAT = "windlass-history 1";
 
     private final Writer out;
 
@@ -26,9 +29,10 @@ public final class HistoryFile implements Closeable {
 
     public static History read(Path file) throws IOException {
         try (BufferedReader in = Files.newBufferedReader(file)) {
-            if (!FORMAT.equals(in.readLine())) {
+            String format = in.readLine();
+            if (!FORMAT.equals(format) && !FIRST_FORMAT.equals(format)) {
                 throw new IOException(
-                        file + " does not start with '" + FORMAT + "', the only format this version reads");
+                        file + " does not start with '" + FORMAT + "', the newest format this version reads");
             }
             Run run = JsonMapper.shared().readValue(in.readLine(), Run.class);
             return new History(

@@ -31,10 +31,14 @@ record Lists(Nodes nodes, Consumer<Event> history) {
             note(group, DenialStage.ADDED);
             Thread.sleep(STEADY_MS);
             note(group, DenialStage.REMOVING);
-            nodes.askUntilAnswered(change("/v1/deny-list/remove", Listed.group(group)), Reply::json);
+            allow(group);
             note(group, DenialStage.REMOVED);
             Thread.sleep(STEADY_MS);
         }
+    }
+
+    void allow(int group) throws InterruptedException {
+        nodes.askUntilAnswered(change("/v1/deny-list/remove", Listed.group(group)), Reply::json);
     }
 
     void createWatchlist() throws InterruptedException {

@@ -13,8 +13,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.io.IOUtils;
 import tools.jackson.core.JacksonException;
@@ -54,34 +56,71 @@ public final class Nodes implements AutoCloseable {
     }
 
     private final List<URI> urls;
+
+    /** The places in {@link #urls} of the nodes that make up the cluster now. */
+    private volatile List<Integer> members;
+
     private final Duration timeout;
     private final Login login;
     private final Consumer<Event> history;
     private final HttpClient client;
 
     public Nodes(List<URI> urls, Duration timeout, Login login, Consumer<Event> history) {
-        this.urls = urls;
+        this.urls = new CopyOnWriteArrayList<>(urls);
+        this.members = IntStream.range(0, urls.size()).boxed().toList();
         this.timeout = timeout;
         this.login = login;
         this.client = login.httpClient().build();
         this.history = history;
     }
 
-    public int count() {
+    /** How many nodes it has met, with those that are only expected and those that have left. */
+    int count() {
         return urls.size();
     }
 
+    URI url(int node) {
+        return urls.get(node);
+    }
+
+    /** Returns the number by which this run knows a node, which is the next free one if the URL is new. */
+    public synchronized int meet(URI url) {
+        if (!urls.contains(url)) {
+            urls.add(url);
+        }
+        return urls.indexOf(url);
+    }
+
+    List<Integer> members() {
+        return members;
+    }
+
+    void setMembers(List<Integer> members) {
+        this.members = members;
+    }
+
+    /** Draws a member. */
     int any() {
-        return ThreadLocalRandom.current().nextInt(count());
+        List<Integer> now = members;
+        return now.get(ThreadLocalRandom.current().nextInt(now.size()));
+    }
+
+    int memberAfter(int node) {
+        List<Integer> now = members;
+        return now.get((now.indexOf(node) + 1) % now.size());
     }
 
     public Optional<JsonNode> status(int node) throws InterruptedException {
         return ask(node, Request.get("/v1/status"), Reply::json);
     }
 
-    /** Tries the nodes in turn until one answers. */
     <T> T askUntilAnswered(Request request, Parser<T> parser) throws InterruptedException {
-        for (int node = any(); ; node = (node + 1) % count()) {
+        return askUntilAnswered(any(), request, parser);
+    }
+
+    /** Tries one node, and then the members in turn until one answers. */
+    <T> T askUntilAnswered(int first, Request request, Parser<T> parser) throws InterruptedException {
+        for (int node = first; ; node = memberAfter(node)) {
             Optional<T> answer = ask(node, request, parser);
             if (answer.isPresent()) {
                 return answer.get();

@@ -61,6 +61,10 @@ final class Producer {
         producing = false;
     }
 
+    boolean isProducing() {
+        return producing;
+    }
+
     boolean drained() {
         return produced && waiting.isEmpty();
     }

@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -18,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The clients that read. Each node has its own, so that a node which hangs holds up no reader of another. */
 final class Readers {
-    private static final Set<ReadKind> QUICK = EnumSet.of(
+    static final Set<ReadKind> QUICK = EnumSet.of(
             ReadKind.WINDOW,
             ReadKind.ACCOUNT,
             ReadKind.LOOKUP,
@@ -26,8 +27,7 @@ final class Readers {
             ReadKind.TOP,
             ReadKind.PATH,
             ReadKind.HISTORY);
-    private static final Set<ReadKind> EXPORTS =
-            EnumSet.of(ReadKind.LABELS, ReadKind.LINKS, ReadKind.MERGES, ReadKind.BUSIEST);
+    static final Set<ReadKind> EXPORTS = EnumSet.of(ReadKind.LABELS, ReadKind.LINKS, ReadKind.MERGES, ReadKind.BUSIEST);
 
     /** Windows read side by side, so that reading every one keeps up with the writers. */
     private static final int AUDIT_LANES = 4;
@@ -52,13 +52,18 @@ final class Readers {
     }
 
     void start(Tasks tasks, long pauseMs) {
-        for (int node = 0; node < nodes.count(); node++) {
-            follow(tasks, node);
-            pollStatus(tasks, node);
-            browse(tasks, node, pauseMs);
-        }
         browseExports(tasks);
         run.reads().stream().filter(ReadKind::coversEveryWindow).forEach(kind -> audit(tasks, kind));
+        // A node is read from the moment it is expected, and after it has left: it may refuse, but never be wrong.
+        var served = new AtomicInteger();
+        tasks.repeat(100, () -> {
+            while (served.get() < nodes.count()) {
+                int node = served.getAndIncrement();
+                follow(tasks, node);
+                pollStatus(tasks, node);
+                browse(tasks, node, pauseMs);
+            }
+        });
     }
 
     /** Whether every window up to this one has been read by each of the readers that skip none. */
@@ -80,8 +85,8 @@ final class Readers {
     }
 
     private void insist(Reads reads, ReadKind kind, long window) throws InterruptedException {
-        int triesLeft = run.reads().contains(kind) ? 2 * nodes.count() : 0;
-        while (triesLeft > 0 && !reads.read(triesLeft % nodes.count(), kind, window)) {
+        int triesLeft = run.reads().contains(kind) ? 2 * nodes.members().size() : 0;
+        for (int node = nodes.any(); triesLeft > 0 && !reads.read(node, kind, window); node = nodes.memberAfter(node)) {
             triesLeft--;
         }
     }
@@ -117,7 +122,7 @@ final class Readers {
 
     private void browse(Tasks tasks, int node, long pauseMs) {
         Reads reads = newReads();
-        SplittableRandom random = seeds.split();
+        SplittableRandom random = newRandom();
         List<ReadKind> kinds = served(QUICK);
         tasks.repeat(pauseMs, () -> {
             ReadKind kind = kinds.get(random.nextInt(kinds.size()));
@@ -132,7 +137,7 @@ final class Readers {
 
     private void browseExports(Tasks tasks) {
         Reads reads = newReads();
-        SplittableRandom random = seeds.split();
+        SplittableRandom random = newRandom();
         tasks.repeat(1000, () -> {
             for (ReadKind kind : served(EXPORTS)) {
                 boolean newest = kind == ReadKind.LABELS && random.nextBoolean();
@@ -177,6 +182,10 @@ final class Readers {
     }
 
     private Reads newReads() {
-        return new Reads(nodes, history, population, seeds.split());
+        return new Reads(nodes, history, population, newRandom());
+    }
+
+    private synchronized SplittableRandom newRandom() {
+        return seeds.split();
     }
 }

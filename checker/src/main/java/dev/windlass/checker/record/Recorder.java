@@ -51,6 +51,8 @@ public final class Recorder {
             if (run.reads().contains(ReadKind.WATCH) && !tasks.finishes(patience, lists::createWatchlist)) {
                 throw new IOException("no node took the watchlist");
             }
+            var membership = new Membership(nodes, history);
+            tasks.repeat(250, membership::refresh);
             history.accept(new Event.Began(Clock.nowUs(), firstWindow));
             var readers = new Readers(nodes, run, history, producer::population, firstWindow);
             // Requests cost more than links do, so a low rate also makes fewer of them.
@@ -78,6 +80,8 @@ public final class Recorder {
                 stalled("the windows up to " + lastWindow + " could not all be read");
             } else if (!tasks.finishes(patience.multipliedBy(2), () -> readers.reread(lastWindow))) {
                 stalled("the past could not be read again");
+            } else if (!tasks.finishes(patience, senders::resendSample)) {
+                stalled("old keys got no verdict");
             }
             history.accept(new Event.Ended(Clock.nowUs(), lastWindow));
         }

@@ -21,6 +21,7 @@ final class Senders {
     private static final int SENDERS = 256;
     private static final int RACERS = 32;
     private static final int RESENDERS = 4;
+    private static final int LAST_RESENDS = 200;
 
     /** A key keeps its verdict for an hour. The margin covers retries. */
     private static final long RESEND_WITHIN_MS = 45 * 60_000;
@@ -48,7 +49,7 @@ final class Senders {
             tasks.repeat(0, this::sendNext);
         }
         for (int i = 0; i < RACERS; i++) {
-            tasks.repeat(0, () -> send(raced.take()));
+            tasks.repeat(0, () -> race(raced.take()));
         }
         for (int i = 0; i < RESENDERS; i++) {
             tasks.repeat(500, this::resendOld);
@@ -60,6 +61,16 @@ final class Senders {
         horizon = window;
     }
 
+    /** Sends keys from all through the run once more, after the last fault. */
+    void resendSample() throws InterruptedException {
+        int stride = 1 + settledSample.size() / LAST_RESENDS;
+        for (int i = 0; i < settledSample.size(); i += stride) {
+            if (!isForgettable(settledSample.get(i))) {
+                send(nodes.any(), settledSample.get(i));
+            }
+        }
+    }
+
     private void sendNext() throws InterruptedException {
         Batch batch = producer.take();
         while (traffic.window(batch.timeMs()) > horizon) {
@@ -68,7 +79,7 @@ final class Senders {
         if (batch.number() % 10 == 0) {
             raced.add(batch);
         }
-        send(batch);
+        send(nodes.any(), batch);
         producer.noteVerdict(batch);
         if (batch.number() % 8 == 0) {
             settledSample.add(batch);
@@ -83,11 +94,11 @@ final class Senders {
         int count = settledSample.size();
         // Half are recent: those are the verdicts that the last fault may have harmed.
         Batch batch = settledSample.get(random.nextInt(random.nextBoolean() ? 0 : Math.max(0, count - 50), count));
-        if (Clock.nowMs() - batch.timeMs() > RESEND_WITHIN_MS) {
+        if (isForgettable(batch)) {
             return;
         }
         if (random.nextInt(3) > 0) {
-            send(batch);
+            send(nodes.any(), batch);
             return;
         }
         // The same links with today's times, so that they would show in a window if they were let in.
@@ -96,10 +107,19 @@ final class Senders {
                 request(other), reply -> new Event.KeyReused(batch.number(), reply.call(), reply.status())));
     }
 
-    private void send(Batch batch) throws InterruptedException {
+    private static boolean isForgettable(Batch batch) {
+        return Clock.nowMs() - batch.timeMs() > RESEND_WITHIN_MS;
+    }
+
+    /** Like a client whose list of nodes is out of date, it may begin with one that is not a member. */
+    private void race(Batch batch) throws InterruptedException {
+        send(ThreadLocalRandom.current().nextInt(nodes.count()), batch);
+    }
+
+    private void send(int firstNode, Batch batch) throws InterruptedException {
         Request request = request(batch);
         long firstTryUs = Clock.nowUs();
-        history.accept(nodes.askUntilAnswered(request, reply -> {
+        history.accept(nodes.askUntilAnswered(firstNode, request, reply -> {
             Event.Verdict verdict = verdict(reply.json());
             return new Event.Answered(batch.number(), new Call(reply.node(), firstTryUs, Clock.nowUs()), verdict);
         }));

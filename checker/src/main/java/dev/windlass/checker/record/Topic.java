@@ -17,6 +17,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -42,9 +43,14 @@ public final class Topic implements AutoCloseable {
 
     private static final String GROUP = "windlass-" + NAME;
     private static final TopicPartition LETTERS = new TopicPartition(NAME + "-rejected", 0);
+    private static final String ABORTED_KEY = "aborted";
     private static final int PARTITIONS = 4;
     private static final int NO_NODE = -1;
     private static final long POLL_MS = 200;
+    private static final long BETWEEN_LAGS_MS = 25_000;
+
+    /** Longer than a source takes to call a partition idle. */
+    private static final long LAG_PAST_DUE_MS = 7000;
 
     private record Sent(Batch batch, long writtenUs, RecordMetadata last) {}
 
@@ -56,10 +62,13 @@ public final class Topic implements AutoCloseable {
     private final Consumer<Event> history;
     private final Admin admin;
     private final KafkaProducer<String, String> links;
+    private final KafkaProducer<String, String> laggard;
     private final KafkaConsumer<String, String> letters;
     private final Queue<Sent> uncommitted = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Sent> committed = new HashMap<>();
     private final Map<Integer, Map<String, SortedSet<Integer>>> rejectedByBatch = new HashMap<>();
+    private final CountDownLatch firstVerdict = new CountDownLatch(1);
+    private int lags;
 
     /** Creates the topic and that of its dead letters, waiting for the broker to start. */
     public Topic(String brokers, Traffic traffic, Consumer<Event> history) throws IOException, InterruptedException {
@@ -77,6 +86,10 @@ public final class Topic implements AutoCloseable {
             throw new IOException("the Kafka broker did not start", e);
         }
         links = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+        laggard = new KafkaProducer<>(
+                Map.of("bootstrap.servers", brokers, "transactional.id", "laggard", "transaction.timeout.ms", 900_000),
+                new StringSerializer(),
+                new StringSerializer());
         letters = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
         letters.assign(List.of(LETTERS));
         letters.seek(LETTERS, 0);
@@ -85,6 +98,27 @@ public final class Topic implements AutoCloseable {
     void start(Tasks tasks, Producer producer) {
         repeat(tasks, 0, () -> send(producer.take()));
         repeat(tasks, POLL_MS, () -> collectVerdicts(producer));
+        repeat(tasks, BETWEEN_LAGS_MS, () -> lagOnePartition(producer));
+    }
+
+    /**
+     * An open transaction keeps the sources from all that follows it in one partition, while the others flow on. It is
+     * then aborted, so its own link must be in no window.
+     */
+    private void lagOnePartition(Producer producer) throws InterruptedException, ExecutionException {
+        firstVerdict.await();
+        if (producer.isProducing()) {
+            if (lags == 0) {
+                laggard.initTransactions();
+            }
+            int partition = lags++ % PARTITIONS;
+            laggard.beginTransaction();
+            laggard.send(new ProducerRecord<>(NAME, partition, ABORTED_KEY, "{\"src\": 1, \"dst\": 2}"))
+                    .get();
+            history.accept(new Event.Fault(Clock.nowUs(), "lag-partition", List.of(partition)));
+            Thread.sleep(traffic.windowMs() + traffic.graceMs() + LAG_PAST_DUE_MS);
+            laggard.abortTransaction();
+        }
     }
 
     /** A dead letter keeps its record's key, which names the batch and the link. */
@@ -122,12 +156,18 @@ public final class Topic implements AutoCloseable {
                 committed.put(sent.batch().number(), sent);
                 recordVerdict(sent);
                 producer.noteVerdict(sent.batch());
+                firstVerdict.countDown();
             }
         }
     }
 
     /** A letter may come twice. One that comes after the commit is a repeated verdict, which must not differ. */
     private void readLetter(ConsumerRecord<String, String> letter) {
+        if (letter.key().equals(ABORTED_KEY)) {
+            var call = new Call(NO_NODE, Clock.nowUs(), Clock.nowUs());
+            history.accept(new Event.Malformed(call, LETTERS.topic(), "a record of an aborted transaction was read"));
+            return;
+        }
         String[] origin = letter.key().split("/", 2);
         int batch = Integer.parseInt(origin[0]);
         String reason =
@@ -171,6 +211,7 @@ public final class Topic implements AutoCloseable {
     public void close() {
         letters.close();
         links.close(Duration.ZERO);
+        laggard.close(Duration.ZERO);
         admin.close(Duration.ZERO);
     }
 }

@@ -48,6 +48,11 @@ public record Traffic(long seed, long windowMs, long graceMs) {
         return Math.floorDiv(timeMs, windowMs);
     }
 
+    /** When a window is due to close on the wall clock. */
+    public long dueMs(long window) {
+        return (window + 1) * windowMs + graceMs;
+    }
+
     public static boolean isTimely(Batch batch, long timeMs) {
         return timeMs <= batch.timeMs() && timeMs >= batch.timeMs() - TIMELY_MS;
     }

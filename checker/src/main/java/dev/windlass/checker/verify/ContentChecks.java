@@ -10,10 +10,13 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Replays the accepted links window by window, and compares every read that named a window with the right answer. */
@@ -41,7 +44,17 @@ final class ContentChecks {
     Map<ReadKind, List<Long>> check(Ledger ledger) {
         var readsByWindow = new TreeMap<Long, List<Event.Read>>();
         ledger.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
-        for (Event.Read read : history.all(Event.Read.class)) {
+        Set<Event.Read> restored = Collections.newSetFromMap(new IdentityHashMap<>());
+        var all = new ArrayList<>(history.all(Event.Read.class));
+        for (Event.RestoredRead copy : history.all(Event.RestoredRead.class)) {
+            if (!Objects.equals(copy.read().named(), copy.window())) {
+                violations.add(
+                        Promise.RESTORE, "not window " + copy.window() + ": " + OrderChecks.describe(copy.read()));
+            }
+            restored.add(copy.read());
+            all.add(copy.read());
+        }
+        for (Event.Read read : all) {
             if (read.named() != null) {
                 readsByWindow
                         .computeIfAbsent(read.named(), _ -> new ArrayList<>())
@@ -58,8 +71,14 @@ final class ContentChecks {
         readsByWindow.headMap(ledger.firstDoubtfulWindow()).forEach((window, reads) -> {
             replay(ledger, window);
             for (Event.Read read : reads) {
+                long before = violations.count();
                 check(read, window, ledger);
-                compared.computeIfAbsent(read.kind(), _ -> new ArrayList<>()).add(window);
+                if (!restored.contains(read)) {
+                    compared.computeIfAbsent(read.kind(), _ -> new ArrayList<>())
+                            .add(window);
+                } else if (violations.count() > before) {
+                    violations.add(Promise.RESTORE, "wrong in the restored cluster: " + OrderChecks.describe(read));
+                }
             }
         });
         return compared;

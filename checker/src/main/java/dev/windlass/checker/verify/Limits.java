@@ -16,4 +16,5 @@ public record Limits(
         double maxLateShare,
         long minLinks,
         long minWindows,
-        long minFaults) {}
+        long minFaults,
+        long minResizes) {}

@@ -16,8 +16,10 @@ public enum Promise {
     TRUE_REASONS,
     /** A window that should be kept can be read. */
     RETENTION,
-    /** An outage does not make links late. */
+    /** An outage, or a lagging Kafka partition, does not make links late. */
     OUTAGE,
+    /** A restored cluster answers as the original did, and carries on from there. */
+    RESTORE,
     /** Status names what blocks an overdue window. */
     STATUS,
     /** Replies have the documented form. */

@@ -16,6 +16,9 @@ public record Report(
         long windows,
         long repeatedVerdicts,
         long reusedKeys,
+        long resizes,
+        long repeatedAcrossResize,
+        long restoredReads,
         long overdueStatuses,
         int outages,
         long linksQueuedInOutages,
@@ -36,8 +39,10 @@ public record Report(
                 reads compared     %,d %s
                 windows            %,d
                 keys               %,d verdicts repeated, %,d other bodies
+                changes of nodes   %,d, with %,d verdicts repeated across them
+                restored cluster   %,d reads
                 overdue statuses   %,d
-                outages of ingest  %,d, with %,d timely links queued
+                outages of ingest  %,d; %,d links on time waited out one, or a lagging partition
                 timely links       %.3f%% rejected
                 publish lag        %s
                 time to a verdict  %s
@@ -51,6 +56,9 @@ public record Report(
                         windows,
                         repeatedVerdicts,
                         reusedKeys,
+                        resizes,
+                        repeatedAcrossResize,
+                        restoredReads,
                         overdueStatuses,
                         outages,
                         linksQueuedInOutages,

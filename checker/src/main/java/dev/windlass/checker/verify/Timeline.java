@@ -86,9 +86,7 @@ final class Timeline {
 
     /** When the window's publish lag starts to count. */
     OptionalLong dueUs(long window) {
-        return manual
-                ? closeAsked.reachedUs(window)
-                : OptionalLong.of(((window + 1) * traffic.windowMs() + traffic.graceMs()) * 1000);
+        return manual ? closeAsked.reachedUs(window) : OptionalLong.of(traffic.dueMs(window) * 1000);
     }
 
     /** A moment by which the cluster, whatever its clocks read, must have known that the window was due. */

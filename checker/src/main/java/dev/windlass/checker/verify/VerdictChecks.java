@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Checks each batch's verdicts, against each other and against its links, and enters the accepted links in a ledger. */
 final class VerdictChecks {
@@ -27,6 +28,7 @@ final class VerdictChecks {
         long timelyRejected;
         long queuedInOutage;
         long repeatedVerdicts;
+        long repeatedAcrossResize;
     }
 
     private final History history;
@@ -71,10 +73,15 @@ final class VerdictChecks {
         List<Event.Answered> answers = history.all(Event.Answered.class).stream()
                 .sorted(Comparator.comparingLong(answer -> answer.call().endUs()))
                 .toList();
+        var resizesUs = new TreeSet<Long>();
+        history.all(Event.Resized.class).forEach(resize -> resizesUs.add(resize.atUs()));
         for (Event.Answered answer : answers) {
             Event.Answered first = firstAnswers.putIfAbsent(answer.batch(), answer);
             if (first != null) {
                 tally.repeatedVerdicts++;
+                Long resizeUs = resizesUs.higher(first.call().endUs());
+                tally.repeatedAcrossResize +=
+                        resizeUs != null && resizeUs < answer.call().startUs() ? 1 : 0;
                 if (!first.verdict().equals(answer.verdict())) {
                     violations.add(Promise.ONE_VERDICT, "first " + first + ", then " + answer);
                 }
@@ -96,7 +103,6 @@ final class VerdictChecks {
         long possiblyClosed = timeline.possiblyClosed(answeredUs);
         long leastHorizon = timeline.leastHorizon(madeUs);
         long greatestHorizon = timeline.greatestHorizon(answeredUs);
-        boolean inOutage = outages.contain(madeUs) && !reachedKafkaLate(batch, answer);
 
         Set<Integer> surelyDenied = denials.surely(madeUs, answeredUs);
         Set<Integer> possiblyDenied = denials.possibly(madeUs, answeredUs);
@@ -126,11 +132,14 @@ final class VerdictChecks {
             if (valid && !verdicts[i].equals(DENIED) && Traffic.isTimely(batch, links.timeMs()[i])) {
                 tally.timely++;
                 tally.timelyRejected += accepted.get(i) ? 0 : 1;
-                tally.queuedInOutage += inOutage ? 1 : 0;
-                if (inOutage && verdicts[i].equals("late")) {
+            }
+            if (valid && outages.protect(batch, links.timeMs()[i], answer.call())) {
+                tally.queuedInOutage++;
+                if (verdicts[i].equals("late")) {
                     violations.add(
                             Promise.OUTAGE,
-                            "link %d of %s, queued in an outage, is late by %s".formatted(i, batch, answer.call()));
+                            "link %d (window %d) of %s was on time and had to wait, but is late by %s"
+                                    .formatted(i, window, batch, answer.call()));
                 }
             }
         }
@@ -138,12 +147,6 @@ final class VerdictChecks {
             violations.add(Promise.PROTOCOL, "the verdicts do not add up to the links of " + batch + ": " + answer);
         }
         return accepted;
-    }
-
-    /** A source can hold a window open only for links that are in Kafka, or get there within the grace. */
-    private boolean reachedKafkaLate(Batch batch, Event.Answered answer) {
-        return history.run().clock().usesKafka()
-                && answer.call().startUs() / 1000 > batch.timeMs() - Traffic.TIMELY_MS + traffic.graceMs();
     }
 
     private static boolean namesAny(Links links, int i, Set<Integer> groups) {

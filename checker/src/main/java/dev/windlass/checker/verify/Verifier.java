@@ -10,10 +10,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,9 @@ public final class Verifier {
                 windows.length,
                 verdicts.repeatedVerdicts,
                 history.all(Event.KeyReused.class).size(),
+                history.all(Event.Resized.class).size(),
+                verdicts.repeatedAcrossResize,
+                history.all(Event.RestoredRead.class).size(),
                 overdueStatuses,
                 outages.count(),
                 verdicts.queuedInOutage,
@@ -118,9 +123,11 @@ public final class Verifier {
         atLeast("accepted links", report.links().getOrDefault(VerdictChecks.ACCEPTED, 0L), limits.minLinks());
         atLeast("windows", report.windows(), limits.minWindows());
         atLeast("faults", Report.total(report.faults()), limits.minFaults());
+        atLeast("changes of nodes", report.resizes(), limits.minResizes());
         if (!history.run().clock().usesKafka()) {
             atLeast("repeated verdicts", report.repeatedVerdicts(), 1);
             atLeast("keys with another body", report.reusedKeys(), 1);
+            atLeast("verdicts repeated across a change of nodes", report.repeatedAcrossResize(), report.resizes());
         }
         for (String reason : List.of("late", "future", "invalid")) {
             atLeast(reason + " links", report.links().getOrDefault(reason, 0L), 1);
@@ -136,12 +143,16 @@ public final class Verifier {
                 atLeast("windows under load read as " + kind, read, windows.length);
             }
         }
+        var members = new HashSet<Integer>();
+        IntStream.range(0, history.run().urls().size()).forEach(members::add);
+        history.all(Event.Resized.class).forEach(resize -> members.addAll(resize.members()));
         long nodesRead = history.all(Event.Read.class).stream()
                 .filter(read -> read.named() != null)
                 .map(read -> read.call().node())
+                .filter(members::contains)
                 .distinct()
                 .count();
-        atLeast("nodes that answered a read", nodesRead, history.run().urls().size());
+        atLeast("nodes that answered a read", nodesRead, members.size());
     }
 
     private void atLeast(String what, long count, long least) {

@@ -19,6 +19,10 @@ public final class Violations {
         }
     }
 
+    long count() {
+        return Report.total(counts);
+    }
+
     public Set<Promise> broken() {
         return counts.keySet();
     }

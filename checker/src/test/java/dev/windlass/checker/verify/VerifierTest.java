@@ -15,6 +15,8 @@ import dev.windlass.checker.history.HistoryFile;
 import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Result;
 import dev.windlass.checker.history.Run.Clock;
+import dev.windlass.checker.traffic.Batch;
+import dev.windlass.checker.traffic.Traffic;
 import dev.windlass.checker.verify.ModelCluster.Bug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class VerifierTest {
-    private static final Limits LIMITS = new Limits(null, null, Duration.ofMillis(10), 0.01, 1000, 3, 0);
+    private static final Limits LIMITS = new Limits(null, null, Duration.ofMillis(10), 0.01, 1000, 3, 0, 0);
     private static final History RIGHT = ModelCluster.history(1, Clock.WALL, Bug.NONE);
 
     @ParameterizedTest
@@ -55,8 +57,8 @@ class VerifierTest {
 
     @Test
     void refusesANewerHistory(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("history"), "windlass-history 2\n");
-        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 1");
+        Path file = Files.writeString(directory.resolve("history"), "windlass-history 3\n");
+        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 2");
     }
 
     @ParameterizedTest
@@ -112,7 +114,7 @@ class VerifierTest {
         History early = with(
                 new Event.Read(ReadKind.WINDOW, callAt(dueMs(BUGGY) - 100), BUGGY, BUGGY, result(ReadKind.WINDOW)));
         assertThat(broken(early)).containsExactly(Promise.WINDOW_ORDER);
-        assertThat(Verifier.verify(early, new Limits(null, null, null, 0.01, 1000, 3, 0))
+        assertThat(Verifier.verify(early, new Limits(null, null, null, 0.01, 1000, 3, 0, 0))
                         .passed())
                 .isTrue();
     }
@@ -251,6 +253,50 @@ class VerifierTest {
         assertThat(broken(new History(writtenLate.run(), writtenAtOnce))).contains(Promise.OUTAGE);
     }
 
+    /** All other batches get their verdicts at once, so there is no outage of ingest. */
+    @ParameterizedTest
+    @CsvSource({"-1,20000,true", "0,20000,false", "-1,300000,false"})
+    void catchesALinkMadeLateInOneLaggingPartition(long writtenAfterDueMs, long answeredAfterDueMs, boolean caught) {
+        History history = ModelCluster.history(1, Clock.KAFKA_WALL, Bug.NONE);
+        Batch batch = history.all(Event.Queued.class).get(20).batch();
+        Traffic traffic = history.run().traffic();
+        long dueMs = dueMs(traffic.window(traffic.links(batch).timeMs()[0]));
+        var call = new Call(0, (dueMs + writtenAfterDueMs) * 1000, (dueMs + answeredAfterDueMs) * 1000);
+        var events = new ArrayList<>(history.events());
+        events.removeIf(event -> event instanceof Event.Answered answer && answer.batch() == batch.number());
+        events.add(new Event.Answered(batch.number(), call, new Event.Verdict(199, Map.of("late", List.of(0)))));
+
+        assertThat(broken(new History(history.run(), events)).contains(Promise.OUTAGE))
+                .isEqualTo(caught);
+    }
+
+    @Test
+    void catchesARestoredClusterThatIsWrongOrLacksItsWindow() {
+        Call call = callAt(dueMs(LAST));
+        var right = new Event.Read(ReadKind.LABELS, call, null, BUGGY, result(ReadKind.LABELS));
+        var wrong = new Event.Read(ReadKind.LABELS, call, null, BUGGY, result(ReadKind.MERGES));
+        var gone = new Event.Read(ReadKind.LABELS, call, BUGGY, null, new Result.Gone());
+
+        assertThat(broken(with(new Event.RestoredRead(BUGGY, right)))).isEmpty();
+        assertThat(broken(with(new Event.RestoredRead(BUGGY + 1, right)))).containsExactly(Promise.RESTORE);
+        assertThat(broken(with(new Event.RestoredRead(BUGGY, gone)))).containsExactly(Promise.RESTORE);
+        assertThat(broken(with(new Event.RestoredRead(BUGGY, wrong))))
+                .containsExactly(Promise.EXACT_COMPONENTS, Promise.RESTORE);
+    }
+
+    @Test
+    void aResizeCountsOnlyIfTheNewNodeWasReadAndAKeyWasRepeatedAcrossIt() {
+        var resize = new Event.Resized(dueMs(BUGGY) * 1000, List.of(0, 1));
+        var call = new Call(1, dueMs(LAST) * 1000, dueMs(LAST) * 1000 + 1);
+        var read = new Event.Read(ReadKind.WINDOW, call, BUGGY, BUGGY, result(ReadKind.WINDOW));
+        var again = new Event.Answered(
+                0, call, RIGHT.all(Event.Answered.class).getFirst().verdict());
+
+        assertThat(broken(with(resize, read, again))).isEmpty();
+        assertThat(broken(with(resize, read))).containsExactly(Promise.COVERAGE);
+        assertThat(broken(with(resize, again))).containsExactly(Promise.COVERAGE);
+    }
+
     @Test
     void catchesAStatusThatIsSilentAboutAnOverdueWindow() {
         assertThat(broken(with(new Event.Status(callAt(dueMs(LAST + 3)), true, LAST, "node 2 is down"))))
@@ -261,7 +307,7 @@ class VerifierTest {
 
     @Test
     void catchesALagOverTheLimit() {
-        var limits = new Limits(Duration.ofSeconds(5), null, null, 0.01, 1000, 3, 0);
+        var limits = new Limits(Duration.ofSeconds(5), null, null, 0.01, 1000, 3, 0, 0);
         Report report = Verifier.verify(ModelCluster.history(1, Clock.WALL, Bug.OUTAGE), limits);
         assertThat(report.violations().broken()).containsExactly(Promise.PROGRESS);
     }
@@ -297,9 +343,9 @@ class VerifierTest {
         return broken(with(new Event.Read(kind, callAt(dueMs(LAST)), BUGGY, BUGGY, result)));
     }
 
-    private static History with(Event event) {
+    private static History with(Event... more) {
         var events = new ArrayList<>(RIGHT.events());
-        events.add(event);
+        events.addAll(List.of(more));
         return new History(RIGHT.run(), events);
     }
 

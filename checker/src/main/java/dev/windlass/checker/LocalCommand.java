@@ -1,0 +1,181 @@
+package dev.windlass.checker;
+
+import dev.windlass.checker.faults.Backup;
+import dev.windlass.checker.faults.Injector;
+import dev.windlass.checker.faults.LocalCluster;
+import dev.windlass.checker.faults.LocalKafka;
+import dev.windlass.checker.faults.Scenario;
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.HistoryFile;
+import dev.windlass.checker.history.Run;
+import dev.windlass.checker.record.Nodes;
+import dev.windlass.checker.record.Recorder;
+import dev.windlass.checker.record.RestoredReader;
+import dev.windlass.checker.record.Topic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "local", description = "Starts a cluster here, loads it, injects faults and checks the history.")
+final class LocalCommand implements Callable<Integer> {
+    /** Local nodes read the checker's own clock, which the checker rounds and does not step. */
+    private static final Duration CLOCK_ERROR = Duration.ofSeconds(1);
+
+    @Spec
+    private CommandSpec command = CommandSpec.create();
+
+    @Parameters(
+            paramLabel = "SCENARIO",
+            showDefaultValue = Visibility.NEVER,
+            description = "none, brief, mixed, disks, resize, brief-resize, kill-every-window, pause-every-window,"
+                    + " lost-node or outage.")
+    private Scenario scenario = Scenario.NONE;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            required = true,
+            showDefaultValue = Visibility.NEVER,
+            description = "A new directory for data, logs and history.")
+    private Path directory = Path.of("");
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Node processes.")
+    private int nodeCount = 5;
+
+    @Option(names = "--port", paramLabel = "N", description = "The cluster's first port.")
+    private int port = 7400;
+
+    @Option(names = "--launcher", paramLabel = "COMMAND", description = "The windlass command.")
+    private String launcher = System.getProperty("windlass.launcher", "windlass");
+
+    @Option(names = "--secure", description = "Runs the cluster with TLS and tokens.")
+    private boolean secure;
+
+    @Option(
+            names = "--restore-onto",
+            paramLabel = "N",
+            description = "Takes a backup after the scenario, and checks it restored onto this many nodes.")
+    private int restoredNodeCount;
+
+    @Mixin
+    private LoadOptions load = new LoadOptions();
+
+    @Mixin
+    private LimitOptions limits = new LimitOptions();
+
+    private OptionalLong backedUp = OptionalLong.empty();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        validate();
+        directory = directory.toAbsolutePath();
+        List<String> start = clusterCommand(
+                nodeCount,
+                port,
+                "--window=" + load.window.toMillis() + "ms",
+                "--grace=" + load.grace.toMillis() + "ms",
+                "--clock=" + load.clock.ofCluster());
+        try (var cluster = new LocalCluster(start, directory)) {
+            Run run = load.run(cluster.urls());
+            try (var history = new HistoryFile(historyFile(), run);
+                    var nodes = new Nodes(run.urls(), load.timeout, cluster.login(), history::add)) {
+                record(cluster, nodes, run, history::add);
+                if (backedUp.isPresent()) {
+                    restore(cluster.takePorts(restoredNodeCount), nodes, history::add);
+                }
+            }
+        }
+        return limits.verify(historyFile(), CLOCK_ERROR);
+    }
+
+    private void validate() throws IOException {
+        load.validate();
+        if (nodeCount < 2 && scenario != Scenario.NONE) {
+            throw new IllegalArgumentException("faults need --nodes of 2 or more");
+        }
+        if (scenario.resizes() && (nodeCount < 3 || load.clock.usesKafka())) {
+            throw new IllegalArgumentException("a resize needs --nodes of 3 or more, and --clock wall or manual");
+        }
+        if (secure && load.clock.usesKafka()) {
+            throw new IllegalArgumentException("--secure cannot be combined with --clock kafka");
+        }
+        if (restoredNodeCount > 0 && scenario == Scenario.LOST_NODE) {
+            throw new IllegalArgumentException("--restore-onto cannot be combined with lost-node");
+        }
+        if (Files.exists(directory)) {
+            throw new IOException(directory + " exists, and the checker damages only what it made itself");
+        }
+    }
+
+    private void record(LocalCluster cluster, Nodes nodes, Run run, Consumer<Event> history)
+            throws IOException, InterruptedException {
+        Injector faults = injector(cluster, nodes, history);
+        var recorder = new Recorder(nodes, run, history, load.patience);
+        if (load.clock.usesKafka()) {
+            var kafka = new LocalKafka(cluster, directory, launcher, load.grace);
+            try (var topic = new Topic(kafka.brokers(), run.traffic(), history)) {
+                List<Integer> sources = kafka.startSources();
+                recorder.record(load.linksPerSecond, !load.skipDenyList, topic, () -> {
+                    scenario.runWithSources(faults, run.traffic(), load.duration, sources);
+                    backUpIfAsked(faults);
+                });
+            }
+        } else {
+            recorder.record(load.linksPerSecond, !load.skipDenyList, null, () -> {
+                scenario.run(faults, run.traffic(), load.duration);
+                backUpIfAsked(faults);
+            });
+        }
+    }
+
+    private void backUpIfAsked(Injector faults) throws IOException, InterruptedException {
+        if (restoredNodeCount > 0) {
+            backedUp = backup().take(faults);
+        }
+    }
+
+    private void restore(int firstPort, Nodes original, Consumer<Event> history)
+            throws IOException, InterruptedException {
+        List<String> start = clusterCommand(restoredNodeCount, firstPort, "--for-backup=" + backup().folder());
+        try (var cluster = new LocalCluster(start, directory.resolve("restored"));
+                var nodes = new Nodes(cluster.urls(), load.timeout, cluster.login(), history)) {
+            if (backup().restore(injector(cluster, nodes, history))) {
+                new RestoredReader(original, nodes, HistoryFile.read(historyFile()), history)
+                        .record(backedUp.orElseThrow(), load.patience);
+            }
+        }
+    }
+
+    private List<String> clusterCommand(int nodes, int firstPort, String... options) {
+        var words = new ArrayList<>(
+                List.of(launcher, "cluster", "--nodes=" + nodes, "--port=" + firstPort, "--secure=" + secure));
+        words.addAll(List.of(options));
+        return words;
+    }
+
+    private Injector injector(LocalCluster cluster, Nodes nodes, Consumer<Event> history) {
+        return new Injector(
+                cluster, nodes, load.seed, history, command.commandLine().getErr(), load.patience);
+    }
+
+    private Backup backup() {
+        return new Backup(launcher, directory.resolve("backup"));
+    }
+
+    private Path historyFile() {
+        return directory.resolve("history.jsonl");
+    }
+}
