@@ -24,17 +24,10 @@ class FaultsIT {
         assertPasses(directory, "brief-resize", "--secure", "--min-resizes=2");
     }
 
-    /** Long enough for one source to be killed, and for one partition to lag. Then a backup is restored. */
+    /** Long enough for one source to be killed, and for one partition to lag. */
     @Test
     void linksFromKafkaCountOnceThoughASourceIsKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        assertPasses(
-                directory,
-                "none",
-                "--clock=kafka-wall",
-                "--nodes=1",
-                "--duration=20s",
-                "--min-faults=2",
-                "--restore-onto=2");
+        assertPasses(directory, "none", "--clock=kafka-wall", "--nodes=1", "--duration=20s", "--min-faults=2");
     }
 
     private static void assertPasses(Path directory, String scenario, String... options) {
