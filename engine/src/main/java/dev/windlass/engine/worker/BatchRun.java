@@ -82,7 +82,7 @@ final class BatchRun {
         if (started - results.size() > loops.size() || loops.size() == 0) {
             return "finishing window " + window;
         }
-        String beside = loops.size() > 1 ? "and running " + (loops.size() - 1) + " later ones " : "";
+        String beside = loops.size() > 1 ? "(with " + (loops.size() - 1) + " more beside it) " : "";
         return ("in superstep " + loops.oldest().position().barriers() + " of window " + window + " " + beside
                         + exchange.waitingFor())
                 .strip();

@@ -14,6 +14,7 @@ import dev.windlass.server.files.Tally;
 import dev.windlass.server.jobs.InputColumns;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -120,8 +121,12 @@ public final class IngestCommand extends RemoteCommand {
                 if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
                     throw e;
                 }
-                tally.say("All links are safe. Waiting for window " + number + ": "
-                        + client.status().blockedBy());
+                Status status = client.status();
+                Optional<String> failure = RecordUpload.failureOfJob(status);
+                if (failure.isPresent() && !hasComponents) {
+                    throw new CommandFailure("All records are safe, but the job must be fixed. " + failure.get(), e);
+                }
+                tally.say("All links are safe. Waiting for window " + number + ": " + status.blockedBy());
             }
         }
     }

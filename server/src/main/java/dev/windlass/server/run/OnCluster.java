@@ -21,9 +21,6 @@ final class OnCluster implements Runner {
     private static final Duration POLL = Duration.ofMillis(500);
     private static final int NOT_PUBLISHED = 404;
 
-    /** How the status starts when the job's own code has failed, which another attempt will not cure. */
-    private static final String JOB_FAILED = "The job has failed, and will be tried again. Window ";
-
     private final TemporaryCluster cluster;
     private final WindlassClient client;
     private final WindlassClient sender;
@@ -81,10 +78,9 @@ final class OnCluster implements Runner {
     }
 
     private void requireNoFailure() {
-        String blocker = String.valueOf(client.status().blockedBy());
-        if (blocker.startsWith(JOB_FAILED)) {
-            throw new CommandFailure("Window " + blocker.substring(JOB_FAILED.length()));
-        }
+        RecordUpload.failureOfJob(client.status()).ifPresent(failure -> {
+            throw new CommandFailure(failure);
+        });
         if (!cluster.hasMajority()) {
             throw new CommandFailure("Too many of the nodes have ended");
         }

@@ -89,9 +89,12 @@ class TutorialIT {
                     .isEqualToIgnoringNewLines("{\"window\":0,\"key\":\"cy\",\"value\":2}");
             cluster.ask(0, node -> node.csv("link", "1,2,60000")).problem(501, "/v1/records");
 
-            send(cluster, "second", Caller.CSV, "time,src,dst\n60000,cy,al\n60000,eve,fay\n");
-            cluster.ask(0, node -> node.watermark(120_000)).text();
-            RunningCluster.await("the failure", () -> blocker(cluster).contains("failed"));
+            Path second = directory.resolve("second.csv");
+            write(second, "time,src,dst\n1970-01-01T00:01:00Z,cy,al\n1970-01-01T00:01:00Z,eve,fay\n");
+            CommandRun ingest =
+                    CommandRun.of("ingest", second.toString(), "--url", "http://127.0.0.1:" + cluster.port());
+            assertThat(ingest.exitCode()).isEqualTo(1);
+            assertThat(ingest.err()).contains("All records are safe", "/ by zero");
             assertThat(blocker(cluster)).contains("Window 1", "superstep 2", "key 'al'", "/ by zero");
 
             assertThat(CommandRun.of("cancel", "--url", "http://127.0.0.1:" + cluster.port())
