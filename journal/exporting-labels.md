@@ -49,3 +49,7 @@ times its last round. At first it gave way to every pass. With six-second window
 ingest made 3.2 and 3.4 million rows a second. In a profile of that run, the one thread that spelled out the numbers had over half as many samples as the
 four that fetched them. Now those four spell their own pages, and on the wall clock an early pass has the right of way only in the last eighth
 of a window's length before the close.
+
+Three runs of `bench reads` then gave 4.0, 4.1 and 3.8 million rows a second by HTTP, 3.9, 4.1 and 4.1 through the Java client, and 5.5,
+5.5 and 4.3 through the command line. Their heaps were pre-touched and the machine was busier, so that is no clean comparison. The target
+of 5 million is missed. How much an export adds to publish lag has not been measured.
