@@ -6,6 +6,7 @@ import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.apache.bookkeeper.proto.BookieClientImpl;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.PerChannelBookieClientPool;
 import org.apache.bookkeeper.versioning.Versioned;
+import org.apache.commons.lang3.reflect.FieldUtils;
 
 /** BookKeeper's client, narrowed to what the store does with it. */
 final class LedgerClient implements AutoCloseable {
@@ -34,6 +36,7 @@ final class LedgerClient implements AutoCloseable {
     private final Catalog catalog;
     private final BookKeeper bookKeeper;
     private final BookieClientImpl bookies;
+    private final Map<?, ?> poolsByBookie;
     private final StallWatch stallWatch;
 
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
@@ -45,6 +48,7 @@ final class LedgerClient implements AutoCloseable {
             throw new IOException("Cannot start the ledger client", e);
         }
         bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
+        poolsByBookie = poolsOf(bookies);
         stallWatch = new StallWatch(peers, this::probe, this::disconnect);
         stallWatch.start(bookKeeper.getClientCtx().getScheduler());
         peers.config().known().onChange(this::leaveOldAddresses);
@@ -187,10 +191,24 @@ final class LedgerClient implements AutoCloseable {
         return store(node, Entries.PROBE_LEDGER_ID, new Entry(0, 0, new byte[0]));
     }
 
+    /** After a mere disconnect, the client would still take up a connection that it had begun to the old machine. */
     private void leaveOldAddresses(NodeList before, NodeList after) {
         IntStream.range(0, before.size())
                 .filter(node -> !before.addressOf(node).equals(after.addressOf(node)))
-                .forEach(this::disconnect);
+                .forEach(node -> {
+                    if (poolsByBookie.remove(Peers.bookieOf(node)) instanceof PerChannelBookieClientPool pool) {
+                        pool.close(false);
+                    }
+                });
+    }
+
+    /** The client has no call that makes it forget a bookie. */
+    private static Map<?, ?> poolsOf(BookieClientImpl bookies) {
+        try {
+            return (Map<?, ?>) FieldUtils.readField(bookies, "channels", /* forceAccess= */ true);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("BookKeeper's client has changed", e);
+        }
     }
 
     /** Fails every request that waits for a bookie, so that their writers move to another. */

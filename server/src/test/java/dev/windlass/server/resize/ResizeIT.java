@@ -111,11 +111,14 @@ class ResizeIT {
 
             assertThat(load.client().status().nodes()).hasSize(5);
 
-            // Only five votes leave a majority without two of the first three.
+            // Three nodes could not write with one down.
             kill(0);
-            kill(1);
             load.stop();
             load.verify();
+
+            // Only five votes leave a majority without two of the first three, and each listing needs a majority.
+            kill(1);
+            assertThat(inState(load, "member")).hasSize(5);
             assertThat(dataOf(before.get(0)).resolve("audit/admin.jsonl"))
                     .content()
                     .contains("/v1/nodes/");
