@@ -40,6 +40,18 @@ public final class WindowReader {
     /** Accepted links that lead from one account to another. They are null if the path found has over 10,000. */
     public record Path(boolean connected, @Nullable List<Link> links) {}
 
+    /**
+     * How a component came to be.
+     *
+     * @param formedWindow when the first account of its main forerunner appeared, or null for a component of one
+     * @param merges the newest first
+     * @param more whether there are older ones
+     */
+    public record History(String label, long size, @Nullable Long formedWindow, List<Arrival> merges, boolean more) {}
+
+    /** A component or a new account that joined another, and the link by which it did. */
+    public record Arrival(long window, String label, long size, Link link) {}
+
     /** An account and the smallest id in its component. */
     public record Label(String account, String label) {}
 
@@ -107,6 +119,11 @@ public final class WindowReader {
     public Members members(String id, int limit, @Nullable String cursor) {
         Call call = Call.get("/v1/components/" + Call.escape(id) + "/members");
         return read(call.with("limit", limit).with("cursor", cursor), Members.class);
+    }
+
+    /** Returns the latest merges into the component of any member. An unseen account is a 404. */
+    public History history(String id, int limit) {
+        return read(Call.get("/v1/components/" + Call.escape(id) + "/history").with("limit", limit), History.class);
     }
 
     /** Returns the first components in an order, among those of at most {@code maxSize} accounts if that is given. */

@@ -62,6 +62,7 @@ public final class Main {
             ReadCommands.Summary.class,
             ReadCommands.Account.class,
             ReadCommands.Members.class,
+            ReadCommands.History.class,
             ReadCommands.Top.class,
             ReadCommands.Path.class,
             ReadCommands.Labels.class,

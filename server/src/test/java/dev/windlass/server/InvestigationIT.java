@@ -23,7 +23,7 @@ class InvestigationIT {
         List<MatchResult> steps = STEP.matcher(Files.readString(DOCS.resolve("investigation.md")))
                 .results()
                 .toList();
-        assertThat(steps).hasSize(5);
+        assertThat(steps).hasSize(6);
         Files.copy(
                 DOCS.resolve("investigation.csv"),
                 Files.createDirectory(directory.resolve("docs")).resolve("investigation.csv"));

@@ -258,10 +258,8 @@ final class Coordinator {
             return control;
         }
         long time = clusterTime();
-        long below = control.plan().epoch() == 0
-                ? wallCloser.firstNotDue(time)
-                : Math.min(
-                        wallCloser.closableBelow(control, time), control.holds().firstHeld());
+        long below =
+                control.plan().epoch() == 0 ? wallCloser.firstNotDue(time) : wallCloser.closableBelow(control, time);
         return below > watermark.firstOpen()
                 ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, time))
                 : control;

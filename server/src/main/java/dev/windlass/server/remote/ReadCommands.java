@@ -103,6 +103,33 @@ public final class ReadCommands {
         }
     }
 
+    @Command(
+            name = "history",
+            description = "Print what merged into an account's component and by which link, newest first.")
+    public static final class History extends Read {
+        @Parameters(paramLabel = "ID", description = "Any member.")
+        private String id;
+
+        @Option(names = "--limit", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
+        private int limit = 100;
+
+        @Override
+        void print(WindowReader window) {
+            WindowReader.History history = window.history(id, limit);
+            if (history.formedWindow() != null) {
+                err().println("Formed in window " + history.formedWindow());
+            }
+            if (history.more()) {
+                err().println("There are older merges: raise --limit, or name an earlier --window");
+            }
+            row("window", "label", "size", "src", "dst", "time", "kind");
+            for (WindowReader.Arrival merge : history.merges()) {
+                Link link = merge.link();
+                row(merge.window(), merge.label(), merge.size(), link.src(), link.dst(), link.time(), link.kind());
+            }
+        }
+    }
+
     @Command(name = "top", description = "Print the largest or the fastest-growing components.")
     public static final class Top extends Read {
         @Option(names = "--by", paramLabel = "ORDER", description = "size (the default) or growth.")
