@@ -41,3 +41,29 @@ with other work (load average 90 to 170), so the reading thread's CPU time is th
 The profile is flat: the CSV library has a third of it, and no method more than 13%. I expected the third thread to halve
 the time. It was slower on integers both times and gained a tenth on text, so it was removed. It was not tried on a quiet
 machine.
+
+## Reading on all cores
+
+Nothing is sent until the file is read, so the one reading thread added to every `ingest`. Splitting by stage had failed
+above, so the file is now split by lines: one thread unpacks and decodes sections of 256 Ki characters, and up to eight parse
+them. A section is parsed as if it began with a row. If the one before it ends inside quotes, that result is thrown away and the
+row is read again with it. Refusals are told afterwards, in order, and the links, keys and batches are the same as before.
+
+- Trimming spaces around quotes selects FastCSV's slower parser, so it is asked for only in sections that have a quote.
+- The profile was then led by clearing and copying arrays, so the sort's two buffers take turns. That took 8 million rows of
+  text from 36 to 22 s of the command's CPU. Capping the young generation at 128 MiB gained nothing.
+- With a heap of 96 MiB the file was read and the sending ran out of memory. The batches under way now follow the heap.
+
+`windlass bench ingest`, five nodes on a quiet machine with 32 cores, millions of rows a second until the last verdict:
+
+| Rows | Accounts before | Old | New |
+|---|---|---|---|
+| 24 million, integers | 100 million | 1.44, 1.91, 2.03 | 2.64, 2.16, 4.25 |
+| 24 million, text ids and dates | none | | 1.71, 1.54, 1.55 |
+| 8 million, integers and dates, gzip | none | | 1.45, 1.42, 1.37 |
+
+Old and new ran alternately, and the nodes got faster between those commits too, so not all of the gain is the reader's. The last
+two lines include a cold cluster and miss 2 million. Text is still copied row by row in the sort, and is written as CSV again to be sent.
+
+Another 138 variants of three samples showed no misread. Ids with a NUL or a terminal's colour codes were kept without a word,
+and now get a warning.
