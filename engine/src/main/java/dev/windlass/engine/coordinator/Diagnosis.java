@@ -143,7 +143,7 @@ record Diagnosis(
 
     private String openWindow(long window, long clusterTime) {
         if (window < control.watermark().firstOpen()) {
-            return "Window " + window + " is about to be committed";
+            return "Window " + window + " is closed, and about to be run or committed";
         }
         if (control.watermark().clock() == ClockMode.MANUAL) {
             return "Window " + window + " is open until the watermark reaches " + settings.startOf(window + 1);
