@@ -26,7 +26,8 @@ change.
 
 My first idea was only to give the id a new address and an empty disk. That is safe if the old machine is dead, or restarts
 and meets the gate. One that was paused meets no gate, and its acknowledgements would count as its successor's. I thought
-of a greeting on ZooKeeper's ports. Giving each set of voters its own server ids took a few lines instead.
+of a greeting on ZooKeeper's ports. Giving each set of voters its own server ids took a few lines instead. With the
+old ids put back, `ElectorateTest` shows two voters committing a write with the help of the replaced one.
 
 The price is a pause. In two replacements on a loaded machine, the surviving voters had a leader again about 3.4 s and 2.5 s
 after the change.
@@ -35,7 +36,8 @@ after the change.
 
 A node with an old list could put a ledger on a retiring node after that was found empty, or write to a replaced machine.
 Waiting for every node to confirm the list does not cover a paused one. So the list is the value of a znode in the catalog,
-and every change of a ledger's record checks that znode's version in the same transaction.
+and every change of a ledger's record checks that znode's version in the same transaction. Without that check,
+`RetirementTest` finds new ledgers on retiring nodes.
 
 At first a change of address only disconnected the bookie client. Stack traces in the logs of a secured cluster's first
 start showed that BookKeeper, after a disconnect, takes whichever connection attempt ends first, even the earlier one. That
@@ -50,6 +52,12 @@ nodes on, the gate makes it ask. Backup and restore covers the small cases.
 
 Cancelling a retirement that had begun was refused at first. That left no way out if the other nodes had no room, since
 adding nodes waits for the step to end.
+
+## A test that asked too much
+
+To show five votes, I killed two nodes at once and expected windows to go on. The voters did go on, but a ledger that was
+open on both nodes could not be sealed, which is the store's stated limit. The test now expects windows with one node down,
+and only the metadata with two.
 
 ## Results
 
