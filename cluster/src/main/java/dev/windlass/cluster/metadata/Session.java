@@ -59,8 +59,9 @@ final class Session {
         return retired;
     }
 
-    void retire() {
-        retired.complete(null);
+    /** Tells whether it was in use until now. */
+    boolean retire() {
+        return retired.complete(null);
     }
 
     void answered() {

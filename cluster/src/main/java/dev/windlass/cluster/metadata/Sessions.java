@@ -38,6 +38,7 @@ final class Sessions implements AutoCloseable {
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("metadata").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final NodeConfig config;
+    private final Strain strain;
     /** This node's own voter, if it has one. The other nodes are spread evenly. */
     private final int home;
 
@@ -52,8 +53,9 @@ final class Sessions implements AutoCloseable {
     private int tries;
     private boolean searching;
 
-    Sessions(NodeConfig config) {
+    Sessions(NodeConfig config, Strain strain) {
         this.config = config;
+        this.strain = strain;
         this.home = config.id() % config.voters().size();
         this.nextVoter = home;
         Duration share = Duration.ofSeconds(config.nodes().size()).dividedBy(CLUSTER_TRIES_PER_SECOND);
@@ -90,7 +92,11 @@ final class Sessions implements AutoCloseable {
         } else if (!waiters.isEmpty() && !searching) {
             searching = true;
             tryNextVoter();
-            after(++tries < config.voters().size() ? STEP : slowStep, () -> {
+            int voters = config.voters().size();
+            if (++tries % voters == 0) {
+                strain.noteSilence();
+            }
+            after(strain.stretch(tries < voters ? STEP : slowStep), () -> {
                 searching = false;
                 serveWaiters();
             });
@@ -118,9 +124,12 @@ final class Sessions implements AutoCloseable {
             Session session = new Session(voter, address);
             unclosed.add(session);
             openingByVoter.put(voter, session);
-            session.opened()
-                    .completeOnTimeout(false, OPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .thenAcceptAsync(accepted -> onOpened(session, accepted), thread);
+            session.opened().thenAcceptAsync(accepted -> onOpened(session, accepted), thread);
+            after(strain.stretch(OPEN_TIMEOUT), () -> {
+                if (session.opened().complete(false)) {
+                    strain.noteSilence();
+                }
+            });
         } catch (IOException e) {
             LOG.warn("Could not open a socket to voter {}", voter, e);
         }

@@ -14,6 +14,7 @@ public final class ZooKeeperClient implements AutoCloseable {
     /** A voter that answers nothing for this long is left for another. One that is merely slow is kept. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    private final Strain strain;
     private final Sessions sessions;
 
     /** Starts a request without blocking. Its future fails only if the session did, and the session is then left. */
@@ -23,7 +24,9 @@ public final class ZooKeeperClient implements AutoCloseable {
     }
 
     public ZooKeeperClient(NodeConfig config) {
-        this.sessions = new Sessions(config);
+        // The few voters stay impatient, since one of them must keep the coordinator's lease.
+        this.strain = new Strain(config.isVoter() ? 1 : config.nodes().size());
+        this.sessions = new Sessions(config, strain);
     }
 
     /** Sends a request at most once, so that its answer is never the echo of an earlier try. */
@@ -54,7 +57,7 @@ public final class ZooKeeperClient implements AutoCloseable {
 
         CompletableFuture<T> start(Duration deadline) {
             sessions.acquire(result, this::send);
-            return result.orTimeout(deadline.toMillis(), TimeUnit.MILLISECONDS);
+            return result.orTimeout(strain.stretch(deadline).toMillis(), TimeUnit.MILLISECONDS);
         }
 
         private void send(Session session) {
@@ -64,6 +67,7 @@ public final class ZooKeeperClient implements AutoCloseable {
             request.sendTo(session.client()).whenComplete((answer, failure) -> {
                 if (failure == null) {
                     session.answered();
+                    strain.noteAnswer(Duration.ofNanos(System.nanoTime() - sentNanos));
                     result.complete(answer);
                     return;
                 }
@@ -72,8 +76,11 @@ public final class ZooKeeperClient implements AutoCloseable {
                     result.completeExceptionally(failure);
                 }
             });
-            sessions.after(PATIENCE, () -> {
+            sessions.after(strain.stretch(PATIENCE), () -> {
                 if (session.silentSince(sentNanos)) {
+                    if (session.retire()) {
+                        strain.noteSilence();
+                    }
                     givenUp.complete(null);
                 }
             });
