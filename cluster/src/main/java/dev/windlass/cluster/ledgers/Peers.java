@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
+import dev.windlass.engine.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -133,11 +134,15 @@ final class Peers {
                 .filter(node -> !failedWithin(node, BARRED_FOR))
                 .boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
+        int sparedVoters = takers().count() >= Tuning.SPARE_VOTERS_FROM_NODES
+                ? config.voters().size()
+                : 0;
         Collections.shuffle(candidates);
         return candidates.stream()
                 .min(Comparator.comparing(this::isAvoided)
                         .thenComparing(node -> usedHosts.contains(hostOf(node)))
-                        .thenComparing(node -> failedWithin(node, SUSPECT_FOR)));
+                        .thenComparing(node -> failedWithin(node, SUSPECT_FOR))
+                        .thenComparing(node -> node < sparedVoters));
     }
 
     private boolean isAvoided(int node) {

@@ -30,6 +30,13 @@ class PeersTest {
     }
 
     @Test
+    void theVotersOfALargeClusterGetNoCopies() {
+        Peers peers = peersOn("abcdefghijklmnopqrst".repeat(2));
+        assertThat(IntStream.range(0, 1_000).boxed().flatMap(_ -> chooseThree(peers).stream()))
+                .allMatch(node -> node >= 5);
+    }
+
+    @Test
     void aMachineTakesASecondCopyOnlyWhenTheOthersAreDown() {
         Peers peers = peersOn("aabbc");
         assertThat(chooseThree(peers)).contains(4);
