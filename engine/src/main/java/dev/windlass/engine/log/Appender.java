@@ -7,6 +7,7 @@ import dev.windlass.engine.platform.Ledgers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,10 @@ final class Appender {
     private long end;
     private long segmentBytes;
     private boolean rollWanted;
+
+    /** All partitions fill at one pace. A first ledger of random size keeps them from rolling at the same moment. */
+    private boolean isFirstSegment = true;
+
     private String trouble = "is opening a ledger";
 
     /** {@code onChange} is told when {@link #trouble} has changed. */
@@ -100,7 +105,8 @@ final class Appender {
             }
         }
         end = Span.position(manifest.value().segments().getLast().number(), 0);
-        segmentBytes = 0;
+        segmentBytes = isFirstSegment ? new SplittableRandom(created.id()).nextLong(storage.segmentBytes()) : 0;
+        isFirstSegment = false;
         rollWanted = false;
         sendWaiting();
         return true;
