@@ -26,6 +26,11 @@ public record ClusterStatus(
         String blockedBy,
         List<NodeStatus> nodes) {
 
+    /** Returns the status that a node gives while it cannot be sure of the cluster's progress. */
+    public static ClusterStatus unsure(ClockMode clock, long epoch, String cause, List<NodeStatus> nodes) {
+        return new ClusterStatus(false, false, null, null, clock, null, epoch, 0, cause, nodes);
+    }
+
     /** How one node is doing. {@code detail} says what it is busy with or what is wrong. */
     public record NodeStatus(int id, NodeState state, int partitions, String detail) {}
 

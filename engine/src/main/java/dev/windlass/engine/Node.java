@@ -165,6 +165,6 @@ public final class Node implements Engine {
                 .mapToObj(node -> new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.UNKNOWN, 0, ""))
                 .toList();
         Progress progress = context.view().progress();
-        return new ClusterStatus(false, false, null, null, progress.clock(), null, progress.epoch(), 0, cause, nodes);
+        return ClusterStatus.unsure(progress.clock(), progress.epoch(), cause, nodes);
     }
 }

@@ -14,6 +14,7 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiPredicate;
@@ -32,6 +33,7 @@ final class Coordinator {
     static final long LEASE_MILLIS = 1_500;
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final String NO_LEASE = "The coordinator cannot reach a majority of the voters";
     private static final long RENEW_MILLIS = 400;
     private static final long TICK_MILLIS = 100;
 
@@ -127,7 +129,7 @@ final class Coordinator {
 
     /** Returns the control record, at a moment when no other coordinator can have changed it. */
     Control readControl() {
-        await(() -> fibers.now() - wroteAt < LEASE_MILLIS, "The coordinator cannot reach a majority of the voters");
+        await(this::holdsLease, NO_LEASE);
         return cell.value();
     }
 
@@ -175,8 +177,12 @@ final class Coordinator {
     }
 
     ClusterStatus status() {
-        readControl();
+        boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
         ClusterStatus status = diagnose().status(clusterTime(), true);
+        if (!leased) {
+            // Which nodes are down matters most just now, and that takes no lease.
+            return ClusterStatus.unsure(status.clock(), status.epoch(), NO_LEASE, status.nodes());
+        }
         if (!status.fullyReplicated()) {
             return status;
         }
@@ -193,8 +199,12 @@ final class Coordinator {
         }
     }
 
+    private boolean holdsLease() {
+        return fibers.now() - wroteAt < LEASE_MILLIS;
+    }
+
     private boolean probe() {
-        long sequence = herald.announce();
+        long sequence = herald.probe();
         return decided.await(
                 () -> roster.all(cell.value().plan(), report -> report.echo() >= sequence), 2 * herald.roundMillis());
     }
@@ -276,10 +286,11 @@ final class Coordinator {
                     .findFirst()
                     .ifPresent(this::noteFailure);
         }
-        boolean retry = fibers.now() >= retryAt;
+        boolean lull = isLull(control);
+        boolean renew = !hasPlanned || fibers.now() >= retryAt || membership.isTimeToEvenOut(plan, lull);
         return membership
-                .choose(plan, isLull(control))
-                .filter(members -> retry || !hasPlanned || !members.equals(plan.members()))
+                .choose(plan, lull)
+                .filter(members -> renew || !members.equals(plan.members()))
                 // A job that failed may have been mended since, and must not resume from the old code's cut.
                 .map(members -> Assignment.next(
                         plan,
@@ -307,13 +318,19 @@ final class Coordinator {
             retryAt = Long.MAX_VALUE;
             membership.noteReplanned(before.plan(), after.plan());
             LOG.info(
-                    "Epoch {}: {} of {} nodes work on from window {}; down: {}; slow: {}; patience: {}",
+                    "Epoch {}: {} of {} nodes work on from window {}; down: {}; slow: {}; unreachable: {}; patience: {}",
                     after.plan().epoch(),
                     after.plan().members().size(),
                     roster.lineup().count(),
                     after.published() + 1,
                     roster.nodes().filter(roster::isDown).boxed().toList(),
                     roster.nodes().filter(slowNodes::isSlow).boxed().toList(),
+                    roster.nodes()
+                            .filter(other -> roster.live(other).isPresent())
+                            .flatMap(other -> Arrays.stream(roster.unreachableFrom(other)))
+                            .distinct()
+                            .boxed()
+                            .toList(),
                     roster.patience().factor());
         }
         if (after.published() > before.published()) {
@@ -353,17 +370,18 @@ final class Coordinator {
 
     private void keepRounds() {
         while (true) {
-            if (fibers.now() - wroteAt < SILENT_AFTER_MILLIS) {
+            long start = fibers.now();
+            if (start - wroteAt < SILENT_AFTER_MILLIS) {
                 roster.follow(node.lineup());
                 roster.startRound();
                 cutOffs.startRound();
-                slowNodes.startRound(windowsWait());
-                herald.announce();
+                slowNodes.startRound(windowsWait(), cell.value().plan());
                 lastMajorityRound = roster.hearsMajorityOfVoters() ? roster.round() : lastMajorityRound;
+                herald.makeRound();
+            } else {
+                fibers.sleep(herald.roundMillis());
             }
-            long sleptAt = fibers.now();
-            fibers.sleep(herald.roundMillis());
-            roster.patience().noteAnswer(node.id(), (int) ((fibers.now() - sleptAt) / herald.roundMillis()));
+            roster.patience().noteAnswer(node.id(), (int) ((fibers.now() - start) / herald.roundMillis()));
         }
     }
 

@@ -97,8 +97,8 @@ public final class Election {
         int version = Integer.MIN_VALUE;
         long unchangedSince = 0;
         int looks = 0;
+        long lookedAt = fibers.now();
         while (true) {
-            long askedAt = fibers.now();
             try {
                 Cell<Control> cell = Cell.read(
                         fibers,
@@ -111,7 +111,9 @@ public final class Election {
                     version = cell.version();
                     unchangedSince = fibers.now();
                 }
-                looks = fibers.now() - askedAt > Coordinator.LEASE_MILLIS / 2 ? 0 : looks + 1;
+                // A gap means that the store was out, or that this voter was paused and may have been its leader.
+                looks = fibers.now() - lookedAt > WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2 ? 0 : looks + 1;
+                lookedAt = fibers.now();
                 long unchangedMillis = fibers.now() - unchangedSince - node.id() * WATCH_MILLIS;
                 long takeoverMillis = TAKEOVER_MILLIS * patience(cell.value());
                 boolean vacant = version == Metadata.ABSENT

@@ -4,14 +4,22 @@ import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells every node what has been decided: at once when something changes, and again in every round. */
+/**
+ * Tells every node what has been decided: at once when something changes, and again in every round.
+ *
+ * <p>Messages are most of a coordinator's work, and every read and commit queues behind them. So a round is spread over
+ * its length, and only rounds and probes ask for an answer.
+ */
 final class Herald {
     private static final long MIN_ROUND_MILLIS = 250;
+    private static final int NODES_AT_ONCE = 16;
 
     private final NodeContext node;
     private final Roster roster;
@@ -49,12 +57,34 @@ final class Herald {
         return node.fibers().now() + clusterTimeOffset;
     }
 
-    /** Sends every node a directive, and returns the sequence that their reports will echo. */
-    long announce() {
+    /** Sends every node a directive. Each reports back once it has news. */
+    void announce() {
+        send(roster.nodes(), false);
+    }
+
+    /** Has every node report at once, and returns the sequence that their reports will echo. */
+    long probe() {
+        return send(roster.nodes(), true);
+    }
+
+    /** Has every node report, a few at a time, and returns after the length of a round. */
+    void makeRound() {
+        int[] nodes = roster.nodes().toArray();
+        int turns = Math.ceilDiv(nodes.length, NODES_AT_ONCE);
+        long start = node.fibers().now();
+        for (int turn = 0; turn < turns; turn++) {
+            send(Arrays.stream(nodes).skip((long) turn * NODES_AT_ONCE).limit(NODES_AT_ONCE), true);
+            long nextTurnAt = start + roundMillis() * (turn + 1) / turns;
+            // After a pause of this node, the answers still get some time.
+            node.fibers().sleep(Math.max(nextTurnAt - node.fibers().now(), roundMillis() / turns / 2));
+        }
+    }
+
+    private long send(IntStream targets, boolean wantsReport) {
         sequence++;
-        Directive plain = directive(null);
-        Directive withPlan = directive(control.get().plan());
-        roster.nodes().forEach(target -> node.rpc().tell(target, lacksPlan(target) ? withPlan : plain));
+        Directive plain = directive(null, wantsReport);
+        Directive withPlan = directive(control.get().plan(), wantsReport);
+        targets.forEach(target -> node.rpc().tell(target, lacksPlan(target) ? withPlan : plain));
         return sequence;
     }
 
@@ -64,16 +94,18 @@ final class Herald {
                 .isPresent();
     }
 
-    private Directive directive(@Nullable Plan plan) {
+    private Directive directive(@Nullable Plan plan, boolean wantsReport) {
         Control decided = control.get();
         return new Directive(
                 decided.term(),
                 sequence,
+                wantsReport,
                 roster.hearsMajorityOfVoters()
                         ? new Directive.Authority(clusterTime(), node.fibers().now() - wroteAt.getAsLong())
                         : null,
                 roster.patience().describe(),
                 decided.progress(),
+                decided.history().latest().orElse(null),
                 roster.nodes().filter(roster::isDown).toArray(),
                 plan,
                 batch.get().orElse(null));

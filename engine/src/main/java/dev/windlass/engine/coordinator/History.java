@@ -4,6 +4,7 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The commits of all kept windows, in order and without gaps: older ones in numbered pages, the latest here.
@@ -14,12 +15,16 @@ import java.util.List;
 record History(long firstPage, long nextPage, List<Commit> recent) {
     static final History EMPTY = new History(0, 0, List.of());
 
+    Optional<Commit> latest() {
+        return recent.isEmpty() ? Optional.empty() : Optional.of(recent.getLast());
+    }
+
     long published() {
-        return recent.isEmpty() ? CarriedState.NO_WINDOW : recent.getLast().last();
+        return latest().map(Commit::last).orElse(CarriedState.NO_WINDOW);
     }
 
     List<Commit.Total> totals() {
-        return recent.isEmpty() ? List.of() : recent.getLast().totals();
+        return latest().map(Commit::totals).orElse(List.of());
     }
 
     History with(Commit commit) {

@@ -19,6 +19,9 @@ final class Membership {
     /** After a start of the whole cluster, how long to wait for further nodes before loading those that are there. */
     private static final int START_ROUNDS = 20;
 
+    /** Nodes that start within this long of each other join in one plan, and not in one each. */
+    private static final int GATHER_ROUNDS = 4;
+
     /** How long one node alone may be unable to use storage before the others take over. */
     private static final int STUCK_AFTER_ROUNDS = 24;
 
@@ -51,6 +54,7 @@ final class Membership {
     private long widespreadUntil;
     private long nextStuckAt;
     private long joinersWaitingSince = Long.MAX_VALUE;
+    private long unevenSince = Long.MAX_VALUE;
 
     /** Keeps a node out for longer each time that it fails soon after the last. */
     private record Ban(int strikes, long until) {}
@@ -79,7 +83,9 @@ final class Membership {
                         .ifPresent(report -> able.put(node, new Plan.Member(node, report.incarnation()))));
         removeFullDisks(able);
         if (able.values().stream().noneMatch(current::contains)) {
-            boolean complete = able.size() == roster.nodes().count() || roster.roundsWithoutNewcomer() > START_ROUNDS;
+            // A few nodes could neither read nor hold all of the state.
+            boolean complete = able.size() == roster.nodes().count()
+                    || (2L * able.size() > roster.nodes().count() && roster.roundsWithoutNewcomer() > START_ROUNDS);
             removeConflicts(able, current);
             removeRetiring(able);
             return complete ? Optional.of(List.copyOf(able.values())) : Optional.empty();
@@ -96,14 +102,23 @@ final class Membership {
         joinersWaitingSince =
                 survivors.equals(List.copyOf(able.values())) ? Long.MAX_VALUE : Math.min(joinersWaitingSince, now);
         boolean failing = survivors.size() < current.size();
+        boolean moreMayCome = able.size() < roster.nodes().count() && roster.roundsWithoutNewcomer() < GATHER_ROUNDS;
         boolean admit = 2 * survivors.size() < able.size()
-                || (!failing && (lull || now - joinersWaitingSince > MAX_JOIN_WAIT_MILLIS));
+                || (!failing && ((lull && !moreMayCome) || now - joinersWaitingSince > MAX_JOIN_WAIT_MILLIS));
         return Optional.of(admit ? List.copyOf(able.values()) : survivors).filter(members -> !members.isEmpty());
+    }
+
+    /** Tells whether to make a new plan for the same members, only to spread the partitions more evenly. */
+    boolean isTimeToEvenOut(Plan plan, boolean lull) {
+        return unevenSince != Long.MAX_VALUE
+                && (lull || fibers.now() - unevenSince > MAX_JOIN_WAIT_MILLIS)
+                && roster.all(plan, report -> report.loop().ready());
     }
 
     /** Notes that one plan has replaced another. */
     void noteReplanned(Plan old, Plan next) {
         long now = fibers.now();
+        unevenSince = Assignment.isUneven(next) ? now : Long.MAX_VALUE;
         Set<Integer> staying = next.members().stream().map(Plan.Member::node).collect(Collectors.toSet());
         if (old.members().stream()
                 .anyMatch(member -> !staying.contains(member.node()) && slowNodes.holdsUpWindows(member.node()))) {

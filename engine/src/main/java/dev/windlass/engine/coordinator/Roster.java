@@ -80,7 +80,10 @@ final class Roster {
         patience.startRound(listed.stream().filter(entry -> !entry.down).mapToInt(entry -> entry.silentRounds + 1));
         for (Entry entry : listed) {
             entry.silentRounds++;
-            entry.down |= entry.silentRounds > DOWN_AFTER_ROUNDS * patience.factor();
+            // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.
+            boolean unmet = entry.report == null && (predecessor < 0 || !entry.equals(entry(predecessor)));
+            long silentRounds = unmet ? Math.min(entry.silentRounds, roundsWithoutNewcomer() + 1) : entry.silentRounds;
+            entry.down |= silentRounds > (long) DOWN_AFTER_ROUNDS * patience.factor();
             entry.complainingRounds =
                     entry.report == null || entry.report.unreachable().length == 0 ? 0 : entry.complainingRounds + 1;
             entry.troubledRounds =

@@ -1,6 +1,8 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -21,6 +23,9 @@ final class SlowNodes {
     /** Dropping a node costs a restore, so windows must have waited for 5 s on end. */
     private static final int DROP_AFTER_ROUNDS = 20;
 
+    /** A member without partitions is borne with for longer. It is probably a voter that is busy with a failover. */
+    private static final int IDLE_MEMBER_FACTOR = 8;
+
     private static final int MAX_DOUBLINGS = 10;
     private static final int FORGET_AFTER_ROUNDS = 2_400;
 
@@ -38,7 +43,7 @@ final class SlowNodes {
     }
 
     /** Compares the nodes anew. {@code windowsWait} says that a window is being run, or is due and not published. */
-    void startRound(boolean windowsWait) {
+    void startRound(boolean windowsWait, Plan plan) {
         long[] sorted = roster.nodes()
                 .boxed()
                 .flatMap(node -> roster.live(node).stream())
@@ -50,7 +55,8 @@ final class SlowNodes {
         waitedRoundsOfSlow = roster.nodes()
                 .filter(this::isSlow)
                 .boxed()
-                .collect(Collectors.toMap(node -> node, node -> windowsWait ? waitedRounds(node) + 1 : 0));
+                .collect(Collectors.toMap(
+                        node -> node, node -> windowsWait ? waitedRounds(node) + weight(node, plan) : 0));
         if (roster.round() - lastDropRound > FORGET_AFTER_ROUNDS + roundsBeforeDrop()) {
             recentDrops = 0;
         }
@@ -79,6 +85,11 @@ final class SlowNodes {
 
     private int waitedRounds(int node) {
         return waitedRoundsOfSlow.getOrDefault(node, 0);
+    }
+
+    private int weight(int node, Plan plan) {
+        boolean ownsPartitions = Arrays.stream(plan.owners()).anyMatch(owner -> owner == node);
+        return ownsPartitions || roster.round() % IDLE_MEMBER_FACTOR == 0 ? 1 : 0;
     }
 
     private int roundsBeforeDrop() {

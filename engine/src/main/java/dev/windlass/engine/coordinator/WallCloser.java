@@ -82,7 +82,7 @@ final class WallCloser {
         if (closable <= firstOpen) {
             probe = NO_PROBE;
         } else if (probe == NO_PROBE) {
-            probe = herald.announce();
+            probe = herald.probe();
             probedBelow = closable;
         } else if (roster.all(control.plan(), report -> report.echo() >= probe)) {
             probe = NO_PROBE;

@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.state.CarriedState;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What this node has heard from the coordinator. It only moves forward, but may be behind. */
@@ -25,6 +26,7 @@ public final class ClusterView {
     private final Signal changed;
     private Plan plan;
     private Progress progress;
+    private @Nullable Commit latest;
     private int coordinator = NO_COORDINATOR;
     private long term;
     private long sequence;
@@ -64,6 +66,7 @@ public final class ClusterView {
         // Progress is taken only together with its plan: whoever acts on one must have dropped what the other drops.
         if (directive.progress().epoch() == plan.epoch()) {
             progress = directive.progress();
+            latest = directive.latest();
         }
         return true;
     }
@@ -78,6 +81,11 @@ public final class ClusterView {
 
     public Progress progress() {
         return progress;
+    }
+
+    /** Returns a window's commit, if it is the last that this node has heard of. */
+    public Optional<Commit> commitOf(long window) {
+        return Optional.ofNullable(latest).filter(commit -> commit.first() <= window && window <= commit.last());
     }
 
     public long term() {

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param term counts the coordinators that there have been
  * @param sequence counts this coordinator's directives
+ * @param wantsReport whether to answer even without news
  * @param authority left out unless the coordinator hears a majority of the voters, and so knows the time
+ * @param latest the last commit, if any
  * @param downNodes those that have stopped answering
  * @param plan left out if the node has it already
  * @param batch what to run now, if anything
@@ -17,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 public record Directive(
         long term,
         long sequence,
+        boolean wantsReport,
         @Nullable Authority authority,
         Starvation starvation,
         Progress progress,
+        @Nullable Commit latest,
         int[] downNodes,
         @Nullable Plan plan,
         @Nullable Batch batch)

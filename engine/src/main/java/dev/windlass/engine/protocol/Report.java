@@ -31,6 +31,20 @@ public record Report(
         String trouble)
         implements Message {
 
+    /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */
+    public boolean isNewsAfter(Report earlier) {
+        return term != earlier.term
+                || epoch != earlier.epoch
+                || input.accepting != earlier.input.accepting
+                || input.pushingBack != earlier.input.pushingBack
+                || input.sealedBelow != earlier.input.sealedBelow
+                || input.listedBelow() != earlier.input.listedBelow()
+                || loop.ready != earlier.loop.ready
+                || loop.finishedBatch() > earlier.loop.finishedBatch()
+                || !loop.failure.equals(earlier.loop.failure)
+                || !trouble.equals(earlier.trouble);
+    }
+
     /**
      * The node's input.
      *
@@ -69,7 +83,11 @@ public record Report(
             boolean ready,
             String activity,
             String failure,
-            @Nullable Finished finished) {}
+            @Nullable Finished finished) {
+        private long finishedBatch() {
+            return finished == null ? 0 : finished.batch();
+        }
+    }
 
     /** A node's results for the {@link Batch} with that number. */
     public record Finished(long batch, List<Result> results) {}

@@ -175,7 +175,10 @@ public final class Reads {
     }
 
     private Commit commit(long window) {
-        return askCoordinator(new CoordinatorCalls.ReadCommit(window));
+        return view.commitOf(window)
+                .filter(commit -> view.isInContact()
+                        && window > commit.last() - node.settings().keptWindows())
+                .orElseGet(() -> askCoordinator(new CoordinatorCalls.ReadCommit(window)));
     }
 
     private WindowSummary summarize(long window, Commit commit) {

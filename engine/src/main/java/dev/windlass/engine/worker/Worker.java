@@ -55,7 +55,8 @@ public final class Worker {
     private @Nullable Attempt attempt;
     private long adoptedEpoch;
     private long reportSequence;
-    private boolean reportDue;
+    private boolean mayHaveNews;
+    private boolean reportWanted;
 
     public Worker(NodeContext node) {
         this.node = node;
@@ -101,6 +102,9 @@ public final class Worker {
     }
 
     private void follow(int sender, Directive directive) {
+        // A directive that has been overtaken may be the one that asked for a report.
+        reportWanted |= directive.wantsReport();
+        noteChange();
         if (!view.hear(sender, directive)) {
             return;
         }
@@ -229,35 +233,42 @@ public final class Worker {
     }
 
     private void noteChange() {
-        reportDue = true;
+        mayHaveNews = true;
         changed.raise();
     }
 
     private void sendReports() {
+        Report sent = null;
         while (true) {
-            changed.await(() -> reportDue);
-            reportDue = false;
-            node.rpc()
-                    .tell(
-                            view.coordinator(),
-                            new Report(
-                                    incarnation,
-                                    ++reportSequence,
-                                    view.term(),
-                                    view.sequence(),
-                                    node.platform().scheduler().wallMillis(),
-                                    adoptedEpoch,
-                                    reportInput(),
-                                    attempt == null ? new Report.Looping(false, "", "", null) : attempt.report(),
-                                    node.rpc().unreachableNodes(),
-                                    node.platform().ledgers().copies(),
-                                    pace.standardWorkMillis(),
-                                    partitions.values().stream()
-                                            .map(Partition::trouble)
-                                            .filter(trouble -> !trouble.isEmpty())
-                                            .findFirst()
-                                            .orElse("")));
+            changed.await(() -> mayHaveNews);
+            Report report = report();
+            if (reportWanted || sent == null || report.isNewsAfter(sent)) {
+                node.rpc().tell(view.coordinator(), report);
+                sent = report;
+            }
+            mayHaveNews = false;
+            reportWanted = false;
         }
+    }
+
+    private Report report() {
+        return new Report(
+                incarnation,
+                ++reportSequence,
+                view.term(),
+                view.sequence(),
+                node.platform().scheduler().wallMillis(),
+                adoptedEpoch,
+                reportInput(),
+                attempt == null ? new Report.Looping(false, "", "", null) : attempt.report(),
+                node.rpc().unreachableNodes(),
+                node.platform().ledgers().copies(),
+                pace.standardWorkMillis(),
+                partitions.values().stream()
+                        .map(Partition::trouble)
+                        .filter(trouble -> !trouble.isEmpty())
+                        .findFirst()
+                        .orElse(""));
     }
 
     private Report.Input reportInput() {

@@ -29,13 +29,28 @@ class AssignmentTest {
     }
 
     @Test
-    void aReturningNodeTakesOnlyItsShare() {
+    void aReturningNodeTakesOnlyItsShareAndNoMoreAtOnceThanAFailureWouldGiveIt() {
         Plan four = Assignment.next(NONE, members(0, 1, 3, 4), false, -1, null);
-        Plan five = Assignment.next(four, members(0, 1, 2, 3, 4), false, 7, null);
+        Plan five = evenedOut(Assignment.next(four, members(0, 1, 2, 3, 4), false, 7, null));
 
         assertThat(loads(five).values()).containsOnly(8L);
-        assertThat(Arrays.stream(five.ownedSince()).filter(epoch -> epoch == 2).count())
-                .isEqualTo(8);
+        assertThat(Arrays.stream(five.ownedSince()).filter(epoch -> epoch > 1).sorted())
+                .containsExactly(2L, 2L, 3L, 3L, 4L, 4L, 5L, 5L);
+    }
+
+    @Test
+    void aNodeThatHasFewPartitionsRestoresNoMoreThanTheOthersAfterAFailure() {
+        Plan four = Assignment.next(NONE, members(0, 1, 3, 4), false, -1, null);
+        Plan five = Assignment.next(four, members(0, 1, 2, 3, 4), false, 7, null);
+        Plan next = Assignment.next(five, members(1, 2, 3, 4), false, 7, null);
+
+        assertThat(IntStream.range(0, 40)
+                        .filter(partition -> next.ownedSince()[partition] == 3)
+                        .boxed()
+                        .collect(Collectors.groupingBy(partition -> next.owners()[partition], Collectors.counting()))
+                        .values())
+                .hasSize(4)
+                .allMatch(restored -> restored <= 3);
     }
 
     @Test
@@ -50,11 +65,18 @@ class AssignmentTest {
     void theVotersOfALargeClusterOwnNothingEvenWhenItIsSomeNodesShort() {
         Plan all = Assignment.next(NONE, members(IntStream.range(0, 40).toArray()), true, -1, null);
         Plan some = Assignment.next(all, members(IntStream.range(1, 31).toArray()), true, -1, null);
-        Plan few = Assignment.next(some, members(IntStream.range(0, 20).toArray()), true, -1, null);
+        Plan few =
+                evenedOut(Assignment.next(some, members(IntStream.range(0, 20).toArray()), true, -1, null));
 
         assertThat(all.ownerNodes()).isEqualTo(IntStream.range(5, 40).toArray());
         assertThat(some.ownerNodes()).isEqualTo(IntStream.range(5, 31).toArray());
         assertThat(loads(few).values()).hasSize(20).containsOnly(2L);
+    }
+
+    private static Plan evenedOut(Plan plan) {
+        return Assignment.isUneven(plan)
+                ? evenedOut(Assignment.next(plan, plan.members(), plan.grid(), plan.base(), null))
+                : plan;
     }
 
     private static List<Plan.Member> members(int... nodes) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.simulation.workload.Components;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +38,33 @@ class LargeClusterTest {
                     .filteredOn(node -> node.partitions() == 0)
                     .extracting(ClusterStatus.NodeStatus::id)
                     .containsExactly(0, 1, 2, 3, 4);
+        });
+    }
+
+    @Test
+    void afterAPowerCutAFewEarlyNodesGetNoWorkAndTheLateOnesJoinTogether() {
+        Scenario s = new Scenario(1);
+        s.nodes = 40;
+        s.partitions = 40;
+        s.run(() -> {
+            long epoch = s.clients.status().epoch();
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).kill());
+
+            IntStream.range(0, 10).forEach(s.cluster::start);
+            s.world.sleep(30_000);
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch);
+
+            IntStream.range(10, 25).forEach(s.cluster::start);
+            s.world.sleep(30_000);
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch + 1);
+
+            for (int node = 25; node < 40; node++) {
+                s.cluster.start(node);
+                s.world.sleep(300);
+            }
+            s.clients.awaitHealth();
+            // One plan lets all 15 in. The last node that still waits for their copies may be dropped, and return.
+            assertThat(s.clients.status().epoch()).isBetween(epoch + 2, epoch + 4);
         });
     }
 }

@@ -7,7 +7,6 @@ import dev.windlass.engine.ClusterStatus;
 import dev.windlass.simulation.world.NodeProcess;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster whose nodes all lack CPU is slow but stable, and one without that lack notices a failure at once. */
 class StarvationTest {
@@ -44,9 +43,9 @@ class StarvationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3_000, 8_000})
-    void nodesThatArePausedOneAtATimeAreEachNoticedAtOnce(int pauseMillis) {
-        Scenario s = new Scenario(1);
+    @CsvSource({"3000, 1", "8000, 1", "3000, 2", "8000, 2", "3000, 3", "8000, 3", "3000, 4", "3000, 5", "3000, 6"})
+    void nodesThatArePausedOneAtATimeAreEachNoticedAtOnce(int pauseMillis, int seed) {
+        Scenario s = new Scenario(seed);
         s.run(() -> {
             for (int turn = 0; turn < 12; turn++) {
                 assertPauseIsNoticed(s, (s.clients.status().coordinator() + 1 + turn % 4) % s.nodes, pauseMillis);
