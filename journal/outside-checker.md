@@ -66,3 +66,38 @@ The first two runs through Kafka failed, with every published answer right.
 - At a load average of 350 the checker itself stood still for 10 s, and three batches reached Kafka 14.7 s after they were
   made. Their 451 timely links were late, as the manual says that they will be, and the rule on outages called that a
   violation. It now covers only batches that were in Kafka within the grace. The source had no way to know of the others.
+
+## A second look at the rule on outages
+
+The exception above, for batches that reached Kafka late, was made by the rule's own author after a failing run, in `b837dba`, whose
+subject speaks only of documents. Somebody else has now judged it against the manual.
+
+The exception is right in kind: no source can wait for a link that is not in Kafka. But the rule was weaker than the promise in three ways.
+
+- It excused a link that arrived later than *its own time* plus the grace. The manual counts from its *window's end*, up to a window later.
+- It applied only after 10 s without any verdict. One lagging partition, or one paused source of two, never made such a silence. Only
+  the bound of 1% on refusals stood behind that promise, and CI turns that bound off.
+- It covered only timely links, and not those that are older but in time.
+
+Now no valid link may be late that was in Kafka before its window fell due. To lag one partition alone, the checker opens a
+transaction in it. That needs no signal and no knowledge of which source reads it, and the abort tests one more promise.
+
+At 5,000 links a second the strict rule passed, with 417,424 links that had waited past their window's due time. At 20,000, on one node,
+148,266 links broke it. The source took a partition to have reached a time once two *accepted* links in a row had. Among late
+links, two from a fast clock that were hundreds of records apart were neighbours by that count. The partition jumped to the
+present, its backlog was late, and that made more such pairs.
+
+## Nodes that come and go, and a restored cluster
+
+**The checker asks the cluster who its nodes are.** A list of all URLs that will ever exist was the other way. But a destroyed machine
+costs a time-out at each try, and two in a row would make timely links late by the checker's own fault. So senders use the members. Readers,
+and one sender in ten, also use nodes that are only expected or have left, since those are the likeliest to answer from an old state.
+
+**It is the operator.** `windlass cluster` starts a new node itself, and names its process only once it is a member, too late to kill it
+as it joins. So the resize scenario ends the supervisor, and starts nodes as on real machines.
+
+**A restored cluster is judged by the same replay.** Its reads go into the original's history, marked so that they take no part in the
+order of windows or in coverage. It is then sent the next windows' links, since state can read right and still carry on wrongly.
+
+The first backup after lookups were made faster hung its node for good: the page was read in a fiber, through a method that had just
+become one for other threads.
