@@ -85,7 +85,8 @@ transaction in it. That needs no signal and no knowledge of which source reads i
 At 5,000 links a second the strict rule passed, with 417,424 links that had waited past their window's due time. At 20,000, on one node,
 148,266 links broke it. The source took a partition to have reached a time once two *accepted* links in a row had. Among late
 links, two from a fast clock that were hundreds of records apart were neighbours by that count. The partition jumped to the
-present, its backlog was late, and that made more such pairs.
+present, its backlog was late, and that made more such pairs. Two that really were neighbours did the same, as the manual
+allowed. The rule does not excuse those either: a partition that can be made to skip its backlog holds nothing open.
 
 ## Nodes that come and go, and a restored cluster
 
