@@ -45,8 +45,8 @@ public final class Backups {
 
     /** Reads the page at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
     public Page page(long window, int partition, long position) {
+        var _ = reads.open(window);
         return node.fibers().enter(() -> {
-            var _ = reads.open(window);
             var request = new BackupCalls.ReadPage(node.view().plan().epoch(), partition, window, position);
             return node.router().callOwner(partition, request);
         });

@@ -68,7 +68,15 @@ public final class Fibers {
         return begin(this::spawn, call);
     }
 
-    private static <T> Supplier<T> begin(Consumer<Runnable> runner, Supplier<T> call) {
+    /** Comes before any wait that blocks a thread. A fiber would keep its turn meanwhile, and so hang the node. */
+    public void requireOutsideFibers() {
+        if (Scope.CURRENT.isBound() || scheduler.isInTurn()) {
+            throw new IllegalStateException("A fiber has made a call that is only for other threads");
+        }
+    }
+
+    private <T> Supplier<T> begin(Consumer<Runnable> runner, Supplier<T> call) {
+        requireOutsideFibers();
         CompletableFuture<T> result = new CompletableFuture<>();
         runner.accept(() -> {
             try {

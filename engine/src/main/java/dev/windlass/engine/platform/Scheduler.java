@@ -37,6 +37,11 @@ public interface Scheduler {
         spawn(task);
     }
 
+    /** Tells whether the calling thread is known to hold the turn. */
+    default boolean isInTurn() {
+        return false;
+    }
+
     /** Gives up the calling fiber's turn until {@code wake} has completed, normally or not. */
     void park(CompletableFuture<?> wake);
 

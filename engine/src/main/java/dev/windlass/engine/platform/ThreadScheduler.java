@@ -69,11 +69,16 @@ public final class ThreadScheduler implements Scheduler {
 
     @Override
     public void runInTurn(Runnable task) {
-        if (!turn.isHeldByCurrentThread() && turn.tryLock()) {
+        if (!isInTurn() && turn.tryLock()) {
             runAndUnlock(task);
         } else {
             spawn(task);
         }
+    }
+
+    @Override
+    public boolean isInTurn() {
+        return turn.isHeldByCurrentThread();
     }
 
     @Override

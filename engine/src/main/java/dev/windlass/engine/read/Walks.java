@@ -62,6 +62,7 @@ public final class Walks {
 
     /** Returns the row as far as it has got. This is for threads that are not fibers. */
     Rows walk(long window, int query, Rows row) {
+        node.fibers().requireOutsideFibers();
         CompletableFuture<Rows> result = new CompletableFuture<>();
         node.fibers().runInTurn(() -> start(window, query, row, result));
         return result.join();

@@ -1,6 +1,7 @@
 package dev.windlass.engine.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.windlass.engine.fiber.Fibers;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,16 @@ class ThreadSchedulerTest {
 
         assertThat(ranAtOnce).isFalse();
         assertThat(ran.join()).isTrue();
+    }
+
+    @Test
+    void enteringFromATurnFailsAndLeavesTheNodeWorking() {
+        assertThatIllegalStateException().isThrownBy(() -> fibers.enter(() -> fibers.enter(() -> 1)));
+        assertThatIllegalStateException().isThrownBy(() -> fibers.enter(() -> fibers.enterAtOnce(() -> 1)));
+        assertThatIllegalStateException().isThrownBy(() -> fibers.enter(() -> fibers.begin(() -> 1)));
+        assertThatIllegalStateException().isThrownBy(() -> fibers.enterAtOnce(() -> fibers.enter(() -> 1)));
+
+        assertThat(fibers.enter(() -> 1)).isEqualTo(1);
     }
 
     private <T> T onComputingFiber(Supplier<T> body) {
