@@ -115,6 +115,12 @@ public final class Fibers {
         }
     }
 
+    /** Waits for work beside the fibers, and returns its results in order, or throws what the first to have failed did. */
+    public <T> List<T> awaitAll(List<CompletableFuture<T>> work) {
+        awaitDone(CompletableFuture.allOf(work.toArray(CompletableFuture<?>[]::new)), FOREVER);
+        return work.stream().map(Fibers::rethrowing).toList();
+    }
+
     /** Runs work beside the fibers, and returns or throws what it does. */
     public <T> T compute(Supplier<T> work) {
         List<T> result = new ArrayList<>(1);

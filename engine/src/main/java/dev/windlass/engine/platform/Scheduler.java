@@ -51,6 +51,11 @@ public interface Scheduler {
     /** Runs {@code work}, which never parks, beside the fibers. The future fails with whatever it throws. */
     CompletableFuture<Void> compute(Runnable work);
 
+    /** Like {@link #compute}, for a query: it neither queues behind other work nor takes a thread from it. */
+    default void computeQuery(Runnable query) {
+        var _ = compute(query);
+    }
+
     /** Does the same few milliseconds of work on every node, beside the fibers and without queueing behind any other. */
     CompletableFuture<Void> doStandardWork();
 

@@ -17,7 +17,7 @@ public final class ThreadScheduler implements Scheduler {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
     private static final int INTERNAL_ERROR_STATUS = 70;
 
-    /** Threads beyond the cores, so that a short query does not queue behind the steps of a loop. */
+    /** Threads beyond the cores. A loop's steps occupy one for each core, and make as many partitions' queries wait. */
     private static final int SPARE_THREADS = 2;
 
     /** A checksum is native code from the first call on, so its time does not depend on what has been compiled. */
@@ -29,6 +29,7 @@ public final class ThreadScheduler implements Scheduler {
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
     private final ExecutorService computeThreads;
+    private final ExecutorService queryThreads;
     private final ExecutorService standardWorkThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("standard-work").daemon().factory());
     private final CRC32 checksum = new CRC32();
@@ -36,10 +37,8 @@ public final class ThreadScheduler implements Scheduler {
 
     public ThreadScheduler(int cores) {
         this.cores = cores;
-        // Platform threads, because the operating system pre-empts them: a long step cannot starve a heartbeat.
-        this.computeThreads = Executors.newFixedThreadPool(
-                cores + SPARE_THREADS,
-                Thread.ofPlatform().name("compute-", 0).daemon().factory());
+        this.computeThreads = newPool("compute-", cores);
+        this.queryThreads = newPool("query-", cores);
     }
 
     @Override
@@ -102,6 +101,11 @@ public final class ThreadScheduler implements Scheduler {
     }
 
     @Override
+    public void computeQuery(Runnable query) {
+        queryThreads.execute(query);
+    }
+
+    @Override
     public CompletableFuture<Void> doStandardWork() {
         return CompletableFuture.runAsync(
                 () -> {
@@ -143,6 +147,13 @@ public final class ThreadScheduler implements Scheduler {
     @Override
     public int cores() {
         return cores;
+    }
+
+    /** Platform threads, because the operating system pre-empts them: a long step cannot starve a heartbeat. */
+    private static ExecutorService newPool(String name, int cores) {
+        return Executors.newFixedThreadPool(
+                cores + SPARE_THREADS,
+                Thread.ofPlatform().name(name, 0).daemon().factory());
     }
 
     /** The last party to leave terminates the phaser, which turns later ones away. */

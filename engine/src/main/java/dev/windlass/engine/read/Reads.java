@@ -33,8 +33,8 @@ public final class Reads {
     private final ClusterView view;
     private final Walks walks;
 
-    public Reads(NodeContext node, Walks.States states) {
-        this.walks = new Walks(node, states);
+    public Reads(NodeContext node, Walks.Queues queues) {
+        this.walks = new Walks(node, queues);
         this.node = node;
         this.view = node.view();
     }

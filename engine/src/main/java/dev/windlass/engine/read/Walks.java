@@ -4,14 +4,13 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.wire.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fast way to {@linkplain PublishedWindow#follow follow} a row: each owner sends it straight on to the next, without
@@ -25,16 +24,16 @@ public final class Walks {
     private static final int MAX_STEPS = 64;
 
     private final NodeContext node;
-    private final States states;
+    private final Queues queues;
     private final Map<Long, CompletableFuture<Rows>> underWay = new HashMap<>();
 
     /** Starts at random, so that the end of an earlier process's walk matches none. */
     private long nextNumber;
 
     /** This node's partitions. */
-    public interface States {
-        /** Returns a partition's state if it is here, and holds all that was published by an epoch. */
-        Optional<CarriedState> readable(int partition, long epoch);
+    public interface Queues {
+        /** Returns a partition's queue if its state is here, and holds all that was published by an epoch. */
+        Optional<QueryQueue> readable(int partition, long epoch);
     }
 
     /** What stays the same during a walk. The epoch is as in {@link Ask}. */
@@ -46,9 +45,9 @@ public final class Walks {
     /** Brings a row back to its origin. It gets no answer. */
     public record Walked(long number, Rows row) implements Request<Request.Done> {}
 
-    Walks(NodeContext node, States states) {
+    Walks(NodeContext node, Queues queues) {
         this.node = node;
-        this.states = states;
+        this.queues = queues;
         this.nextNumber = node.platform().scheduler().random().nextLong();
         node.rpc().serveAtOnce(Walk.class, walk -> {
             step(walk);
@@ -95,29 +94,24 @@ public final class Walks {
 
     private void step(Walk walk) {
         Route route = walk.route();
-        Optional<CarriedState> state = states.readable(partitionOf(walk), route.epoch());
-        if (state.isEmpty()) {
+        Optional<QueryQueue> queue = queues.readable(partitionOf(walk), route.epoch());
+        if (queue.isEmpty()) {
             sendBack(walk);
             return;
         }
         Query query = node.catalog().queries().get(route.query());
-        var _ = node.platform().scheduler().compute(() -> {
-            Runnable next = answer(state.get(), query, walk);
-            node.fibers().runInTurn(next);
-        });
+        var _ = queue.get()
+                .answer(query, walk.row(), route.window())
+                .whenComplete((answer, _) -> node.fibers().runInTurn(() -> goOn(walk, answer)));
     }
 
-    /** Returns what to do next, in a turn. */
-    private Runnable answer(CarriedState state, Query query, Walk walk) {
-        try {
-            Rows answer = state.answer(query, walk.row(), walk.route().window());
-            if (answer.size() == 1) {
-                return () -> sendOn(new Walk(walk.route(), walk.steps() + 1, answer));
-            }
-        } catch (EngineException _) {
-            // The origin asks again with a call, and then gets the reason.
+    /** After a failure there is no answer. The origin then asks again with a call, and gets the reason. */
+    private void goOn(Walk walk, @Nullable Rows answer) {
+        if (answer != null && answer.size() == 1) {
+            sendOn(new Walk(walk.route(), walk.steps() + 1, answer));
+        } else {
+            sendBack(walk);
         }
-        return () -> sendBack(walk);
     }
 
     private void sendBack(Walk walk) {

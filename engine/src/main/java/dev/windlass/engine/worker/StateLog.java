@@ -8,6 +8,7 @@ import dev.windlass.engine.log.Span;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
 import dev.windlass.engine.wire.StoredFormat;
@@ -36,6 +37,7 @@ final class StateLog {
     private final NodeContext node;
     private final Journal journal;
     private final CarriedState state;
+    private final QueryQueue queries;
     private final Loader loader;
     private final Extents extents = new Extents();
     private long checkpointBytes;
@@ -50,6 +52,7 @@ final class StateLog {
         this.node = node;
         this.journal = journal;
         this.state = state;
+        this.queries = new QueryQueue(state, node.platform().scheduler()::computeQuery);
         this.loader = new Loader(node, this);
     }
 
@@ -76,6 +79,10 @@ final class StateLog {
 
     CarriedState state() {
         return state;
+    }
+
+    QueryQueue queries() {
+        return queries;
     }
 
     Loader loader() {

@@ -24,6 +24,7 @@ import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.WindowCount;
 import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
+import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.wire.Request;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -93,12 +95,12 @@ public final class Worker {
         return admission;
     }
 
-    /** Returns a partition's state, if it can answer now about the windows that were published by an epoch. */
-    public Optional<CarriedState> readableState(int partition, long epoch) {
+    /** Returns a partition's queue, if it can answer now about the windows that were published by an epoch. */
+    public Optional<QueryQueue> queriesOf(int partition, long epoch) {
         return Optional.ofNullable(partitions.get(partition))
                 .filter(_ -> adoptedEpoch >= epoch)
                 .flatMap(Partition::state)
-                .map(StateLog::state);
+                .map(StateLog::queries);
     }
 
     private void follow(int sender, Directive directive) {
@@ -201,13 +203,12 @@ public final class Worker {
     private Ask.Answers answer(Ask ask) {
         requireEpoch(ask.epoch());
         Query query = node.catalog().queries().get(ask.query());
-        List<Supplier<Rows>> answers = new ArrayList<>();
+        List<CompletableFuture<Rows>> answers = new ArrayList<>();
         for (PartitionRows request : ask.requests()) {
-            CarriedState state = restored(request.partition(), Partition::state).state();
-            answers.add(() -> state.answer(query, request.rows(), ask.window()));
+            QueryQueue queue = restored(request.partition(), Partition::state).queries();
+            answers.add(queue.answer(query, request.rows(), ask.window()));
         }
-        return new Ask.Answers(
-                node.fibers().compute(() -> answers.stream().map(Supplier::get).toList()));
+        return new Ask.Answers(node.fibers().awaitAll(answers));
     }
 
     /** An owner in that epoch or a later one holds exactly what was committed, up to any window published by then. */

@@ -1,0 +1,79 @@
+package dev.windlass.engine.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Schema;
+import dev.windlass.engine.platform.ThreadScheduler;
+import dev.windlass.engine.state.CarriedState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class QueryQueueTest {
+    private static final int MORE_THAN_THREADS = 20;
+    private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of());
+    private static final Query ECHO = new Query("echo", Routing.BY_ADDRESS, (request, _) -> request);
+
+    private final ThreadScheduler scheduler = new ThreadScheduler(1);
+    private final Rows request = new Rows(1);
+
+    @Test
+    void queriesThatWaitForAStepHoldUpNoOtherPartitionAndNoOtherWork() {
+        CarriedState stepping = newState();
+        QueryQueue queue = queueOf(stepping);
+        List<CompletableFuture<Rows>> waiting;
+
+        synchronized (stepping) {
+            waiting = IntStream.range(0, MORE_THAN_THREADS)
+                    .mapToObj(_ -> queue.answer(ECHO, request, 0))
+                    .toList();
+            assertThat(queueOf(newState()).answer(ECHO, request, 0).join()).isSameAs(request);
+            scheduler.compute(() -> {}).join();
+            assertThat(waiting).noneMatch(CompletableFuture::isDone);
+        }
+
+        assertThat(waiting).allSatisfy(answer -> assertThat(answer.join()).isSameAs(request));
+    }
+
+    @Test
+    void aQueryDoesNotWaitForTheComputeThreads() {
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        for (int task = 0; task < MORE_THAN_THREADS; task++) {
+            var _ = scheduler.compute(released::join);
+        }
+
+        assertThat(queueOf(newState()).answer(ECHO, request, 0).join()).isSameAs(request);
+        released.complete(null);
+    }
+
+    @Test
+    void theQueueGoesOnAfterAQueryHasFailed() {
+        QueryQueue queue = queueOf(newState());
+        Query broken = new Query("broken", Routing.BY_ADDRESS, (_, _) -> {
+            throw new ArithmeticException();
+        });
+
+        CompletableFuture<Rows> failed = queue.answer(broken, request, 0);
+
+        assertThat(queue.answer(ECHO, request, 0).join()).isSameAs(request);
+        assertThatThrownBy(failed::join).hasMessageContaining("Query 'broken' failed");
+    }
+
+    private QueryQueue queueOf(CarriedState state) {
+        return new QueryQueue(state, scheduler::computeQuery);
+    }
+
+    private static CarriedState newState() {
+        return new CarriedState(JOB, 0, 1, () -> {
+            throw new AssertionError("The job has no archive");
+        });
+    }
+}
