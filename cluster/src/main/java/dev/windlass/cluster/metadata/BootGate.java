@@ -81,7 +81,7 @@ final class BootGate {
         }
         // So that a voter whose files turn out to be damaged is not the one chosen every time.
         Collections.shuffle(answers);
-        return new Poll(electorate.voters().size(), answers, afterBarrier);
+        return new Poll(electorate.voters().size(), electorate.number() > 0, answers, afterBarrier);
     }
 
     private boolean commitBarrier() throws InterruptedException {

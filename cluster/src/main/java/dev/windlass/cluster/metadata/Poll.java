@@ -8,9 +8,10 @@ import java.util.stream.IntStream;
  * One round of answers at the boot gate, the asker's own among them, and what may be concluded from it.
  *
  * @param voters how many voters there are
+ * @param changed whether the cluster has had other voters before these
  * @param afterBarrier whether the other voters had committed a write of the asker's before they were asked
  */
-record Poll(int voters, List<Standing> answers, boolean afterBarrier) {
+record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBarrier) {
     /**
      * Tells whether an acknowledgement from before the asker's crash may yet commit a write that no answer shows. A
      * barrier rules that out, as it commits after all such writes.
@@ -24,6 +25,9 @@ record Poll(int voters, List<Standing> answers, boolean afterBarrier) {
      * missed the write, one for each disk that may have lost it, and one more.
      */
     int answersNeeded() {
+        if (mayHaveJustGrownFromThree()) {
+            return voters;
+        }
         int mayHaveMissed = voters - (voters / 2 + 1);
         // Empty disks are no sign of loss in a new cluster, and none of them took part in a barrier.
         boolean countSuspects = !afterBarrier && (newest().position() > 0 || reached() > 0);
@@ -52,6 +56,11 @@ record Poll(int voters, List<Standing> answers, boolean afterBarrier) {
                 .filter(voter -> answers.stream().noneMatch(answer -> answer.voter() == voter))
                 .boxed()
                 .toList();
+    }
+
+    /** A write of three voters may be on only two. Five allow for that with their two empty disks, but four do not. */
+    private boolean mayHaveJustGrownFromThree() {
+        return voters == 4 && changed && !afterBarrier && answers.stream().anyMatch(answer -> answer.position() == 0);
     }
 
     private int suspects() {

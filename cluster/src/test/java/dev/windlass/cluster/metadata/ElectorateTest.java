@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voters here hear of a new list only when the test tells them, as if they had been paused or cut off until then. */
 @Timeout(120)
@@ -66,16 +68,20 @@ class ElectorateTest {
         }
     }
 
-    @Test
-    void newVotersWaitForAllOfTheOldOnes() throws Exception {
+    /** A write may be on only two of the three, and one of those may have come back with an old disk. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void newVotersWaitForAllOfTheOldOnes(int newSize) throws Exception {
         List<NodeConfig> old = IntStream.range(0, 3)
                 .mapToObj(id -> start(id, addresses(0, 1, 2)))
                 .toList();
         write(old.getFirst());
 
-        NodeList next = after(old.getFirst(), addresses(0, 1, 2, 3, 4));
-        List.of(old.get(0), old.get(1), start(3, next.addresses()), start(4, next.addresses()))
-                .forEach(config -> config.known().adopt(next));
+        NodeList next =
+                after(old.getFirst(), addresses(IntStream.range(0, newSize).toArray()));
+        old.subList(0, 2).forEach(config -> config.known().adopt(next));
+        IntStream.range(3, newSize)
+                .forEach(id -> start(id, next.addresses()).known().adopt(next));
         Thread.sleep(2_000);
         assertThat(voters.getLast()).isNotDone();
 

@@ -16,32 +16,47 @@ class PollTest {
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 2", "3, 3", "4, 3", "5, 4"})
     void itAllowsForOneBadDiskAndNeverNeedsMoreVotersThanExist(int voters, int needed) {
-        assertThat(new Poll(voters, List.of(SOUND), false).answersNeeded()).isEqualTo(needed);
-        assertThat(new Poll(voters, List.of(EMPTY), false).answersNeeded()).isEqualTo(needed);
+        assertThat(new Poll(voters, false, List.of(SOUND), false).answersNeeded())
+                .isEqualTo(needed);
+        assertThat(new Poll(voters, false, List.of(EMPTY), false).answersNeeded())
+                .isEqualTo(needed);
     }
 
     @Test
     void aSecondBadDiskNeedsAnotherAnswerUnlessTheOthersHaveAQuorum() {
-        assertThat(new Poll(5, List.of(SOUND, EMPTY, DAMAGED), false).answersNeeded())
+        assertThat(new Poll(5, false, List.of(SOUND, EMPTY, DAMAGED), false).answersNeeded())
                 .isEqualTo(5);
-        assertThat(new Poll(5, List.of(SOUND, EMPTY, DAMAGED), true).answersNeeded())
+        assertThat(new Poll(5, false, List.of(SOUND, EMPTY, DAMAGED), true).answersNeeded())
                 .isEqualTo(4);
-        assertThat(new Poll(5, List.of(EMPTY, EMPTY, EMPTY), false).answersNeeded())
+        assertThat(new Poll(5, false, List.of(EMPTY, EMPTY, EMPTY), false).answersNeeded())
                 .isEqualTo(4);
+    }
+
+    @Test
+    void aFourthVoterNeedsAllThreeOthersOnlyUntilItHasTheirHistory() {
+        assertThat(new Poll(4, true, List.of(SOUND, EMPTY), false).answersNeeded())
+                .isEqualTo(4);
+        assertThat(new Poll(4, true, List.of(SOUND, EMPTY), true).answersNeeded())
+                .isEqualTo(3);
+        assertThat(new Poll(4, true, List.of(SOUND, SOUND), false).answersNeeded())
+                .isEqualTo(3);
     }
 
     @Test
     void aBarrierIsNeededWhileWritesMayBeUnderWay() {
-        assertThat(new Poll(3, List.of(SOUND, ACTIVE), false).needsBarrier()).isTrue();
-        assertThat(new Poll(3, List.of(SOUND, ACTIVE), true).needsBarrier()).isFalse();
-        assertThat(new Poll(3, List.of(SOUND, EMPTY), false).needsBarrier()).isFalse();
+        assertThat(new Poll(3, false, List.of(SOUND, ACTIVE), false).needsBarrier())
+                .isTrue();
+        assertThat(new Poll(3, false, List.of(SOUND, ACTIVE), true).needsBarrier())
+                .isFalse();
+        assertThat(new Poll(3, false, List.of(SOUND, EMPTY), false).needsBarrier())
+                .isFalse();
     }
 
     @Test
     void aWriteThatOnlyAMinorityCanHaveHeldWasNeverConfirmed() {
-        assertThat(new Poll(3, List.of(SOUND, SOUND, DAMAGED), false).showsLoss())
+        assertThat(new Poll(3, false, List.of(SOUND, SOUND, DAMAGED), false).showsLoss())
                 .isFalse();
-        assertThat(new Poll(3, List.of(SOUND, EMPTY, DAMAGED), false).showsLoss())
+        assertThat(new Poll(3, false, List.of(SOUND, EMPTY, DAMAGED), false).showsLoss())
                 .isTrue();
     }
 }
