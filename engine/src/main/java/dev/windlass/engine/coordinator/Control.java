@@ -40,8 +40,9 @@ record Control(
             Watermark watermark,
             History history,
             Attachment.@Nullable Cut cut) {
+        /** Drops the cut, because loops now keep other things in their state and messages. Its window runs again. */
         Control upgrade() {
-            return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, Holds.NONE, null);
+            return new Control(term, coordinator, aliveAt, plan, watermark, history, null, Holds.NONE, null);
         }
     }
 

@@ -1,0 +1,37 @@
+package dev.windlass.engine.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.wire.StoredFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ControlTest {
+    private static final Attachment.Cut CUT = new Attachment.Cut(1, 0, 12);
+    private static final Shape SHAPE = new Shape(8, 1_000, 3, List.of());
+
+    @Test
+    void aLoopThatTheFirstReleaseSavedIsNotResumed() {
+        Watermark watermark = new Watermark(ClockMode.MANUAL, 1, List.of());
+        byte[] stored = new StoredFormat<>("control record", Control.Format1.class, 1)
+                .encode(new Control.Format1(7, 0, 0, Plan.none(SHAPE), watermark, History.EMPTY, CUT));
+
+        Control control = Control.FORMAT.decode(stored);
+
+        assertThat(control.cut()).isNull();
+        assertThat(control.term()).isEqualTo(7);
+        assertThat(control.watermark()).isEqualTo(watermark);
+    }
+
+    @Test
+    void aLoopThatThisReleaseSavedIs() {
+        byte[] stored =
+                Control.FORMAT.encode(Control.initial(SHAPE, ClockMode.MANUAL).withCut(CUT));
+
+        assertThat(Control.FORMAT.decode(stored).cut()).isEqualTo(CUT);
+    }
+}
