@@ -178,23 +178,25 @@ final class Coordinator {
 
     ClusterStatus status() {
         boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
-        ClusterStatus status = diagnose().status(clusterTime(), true);
+        ClusterStatus status = diagnose(Diagnosis.ANY_ECHO).status(clusterTime());
         if (!leased) {
             // Which nodes are down matters most just now, and that takes no lease.
             return ClusterStatus.unsure(status.clock(), status.epoch(), NO_LEASE, status.nodes());
         }
-        if (!status.fullyReplicated()) {
+        if (!status.fullyReplicated() && !roster.lineup().changing()) {
             return status;
         }
         // Somebody may take a disk away on this word, so it must not rest on reports from before the question.
-        boolean answered = probe();
+        // A step may ask again and again for hours, so it waits for the next round and adds no probes.
+        long sequence = status.fullyReplicated() ? herald.probe() : herald.nextSequence();
+        awaitEchoes(sequence);
         readControl();
-        return diagnose().status(clusterTime(), answered);
+        return diagnose(sequence).status(clusterTime());
     }
 
     /** Waits until every member has heard all that is decided by now. */
     void awaitAllInformed() {
-        if (!probe()) {
+        if (!awaitEchoes(herald.probe())) {
             throw EngineException.unavailable("Not every node has heard of the change yet");
         }
     }
@@ -203,8 +205,7 @@ final class Coordinator {
         return fibers.now() - wroteAt < LEASE_MILLIS;
     }
 
-    private boolean probe() {
-        long sequence = herald.probe();
+    private boolean awaitEchoes(long sequence) {
         return decided.await(
                 () -> roster.all(cell.value().plan(), report -> report.echo() >= sequence), 2 * herald.roundMillis());
     }
@@ -222,17 +223,16 @@ final class Coordinator {
         Watermark watermark = cell.value().watermark();
         long dueBelow = watermark.clock() == ClockMode.MANUAL
                 ? watermark.firstOpen()
-                : Math.min(
-                        wallCloser.firstNotDue(clusterTime()),
-                        cell.value().holds().firstHeld());
+                : wallCloser.dueBelow(cell.value(), clusterTime());
         return !cancelled
                 && retryAt == Long.MAX_VALUE
                 && (committer.batch() != null || cell.value().published() + 1 < dueBelow);
     }
 
-    private Diagnosis diagnose() {
+    private Diagnosis diagnose(long leastEcho) {
         roster.follow(node.lineup());
-        return new Diagnosis(cell.value(), roster, slowNodes, node.settings(), committer.batch(), failure, cancelled);
+        return new Diagnosis(
+                cell.value(), roster, slowNodes, node.settings(), committer.batch(), failure, cancelled, leastEcho);
     }
 
     private void decide() {
@@ -268,8 +268,9 @@ final class Coordinator {
             return control;
         }
         long time = clusterTime();
-        long below =
-                control.plan().epoch() == 0 ? wallCloser.firstNotDue(time) : wallCloser.closableBelow(control, time);
+        long below = control.plan().epoch() == 0
+                ? wallCloser.dueBelow(control, time)
+                : wallCloser.closableBelow(control, time);
         return below > watermark.firstOpen()
                 ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, time))
                 : control;

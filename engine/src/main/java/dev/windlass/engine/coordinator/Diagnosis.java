@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Puts the coordinator's knowledge into a {@link ClusterStatus}.
  *
  * @param failure why the last attempt at the next window failed, or nothing
+ * @param leastEcho a member is up only if it has answered the directive with this sequence, or a later one
  */
 record Diagnosis(
         Control control,
@@ -28,11 +29,13 @@ record Diagnosis(
         EngineSettings settings,
         @Nullable Batch batch,
         String failure,
-        boolean cancelled) {
+        boolean cancelled,
+        long leastEcho) {
+    static final long ANY_ECHO = 0;
+
     private static final String FULL_DISK = "has a full disk";
 
-    /** {@code allAnswered} says that every member has answered since the status was asked for. */
-    ClusterStatus status(long clusterTime, boolean allAnswered) {
+    ClusterStatus status(long clusterTime) {
         Plan plan = control.plan();
         Map<Integer, Integer> partitions = new HashMap<>();
         Arrays.stream(plan.owners()).forEach(owner -> partitions.merge(owner, 1, Integer::sum));
@@ -42,8 +45,7 @@ record Diagnosis(
         return new ClusterStatus(
                 !control.progress().isRestoring()
                         && roster.all(plan, report -> report.input().accepting()),
-                allAnswered
-                        && !roster.lineup().changing()
+                !roster.lineup().changing()
                         && nodes.stream().allMatch(node -> node.state() == ClusterStatus.NodeState.UP),
                 control.published() == CarriedState.NO_WINDOW ? null : control.published(),
                 control.watermark().firstOpen(),
@@ -80,7 +82,7 @@ record Diagnosis(
             return new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.EXCLUDED, 0, why);
         }
         String problem = problemOf(report).orElseGet(() -> switch (report.copies()) {
-            case COMPLETE -> "";
+            case COMPLETE -> report.echo() >= leastEcho ? "" : "is slow to answer the coordinator";
             case REPAIRING -> "is checking or restoring copies";
             case DISK_FULL -> FULL_DISK;
         });

@@ -67,6 +67,11 @@ final class Herald {
         return send(roster.nodes(), true);
     }
 
+    /** Returns the sequence that only reports made after this call can echo. */
+    long nextSequence() {
+        return sequence + 1;
+    }
+
     /** Has every node report, a few at a time, and returns after the length of a round. */
     void makeRound() {
         int[] nodes = roster.nodes().toArray();

@@ -54,9 +54,11 @@ final class WallCloser {
         this.lastLookAt = tookOverAt;
     }
 
-    /** Returns the first window that is not due to close at a time. */
-    long firstNotDue(long clusterTime) {
-        return settings.windowOf(clusterTime - settings.grace().toMillis());
+    /** Returns the first window that is not due to close at a time. One under a client's hold is not. */
+    long dueBelow(Control control, long clusterTime) {
+        return Math.min(
+                settings.windowOf(clusterTime - settings.grace().toMillis()),
+                control.holds().firstHeld());
     }
 
     /** Returns the window before which all may close now. Called at least a few times a second. */
@@ -69,8 +71,7 @@ final class WallCloser {
             predecessorAliveAt = now - Math.max(0, clusterTime - control.aliveAt());
             noteOutage(now - Math.max(0, clusterTime - Math.min(control.aliveAt(), settings.startOf(firstOpen + 1))));
         }
-        // A window under a client's hold is not due, so that wait is no part of the one for an outage.
-        long due = Math.min(firstNotDue(clusterTime), control.holds().firstHeld());
+        long due = dueBelow(control, clusterTime);
         long elapsed = now - lastLookAt;
         if (!observe(control.plan())) {
             probe = NO_PROBE;

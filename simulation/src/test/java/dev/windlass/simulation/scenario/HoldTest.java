@@ -72,6 +72,21 @@ class HoldTest {
         });
     }
 
+    @Test
+    void aHoldCountsWhileANewClusterStillWaitsForNodes() {
+        s.clock = ClockMode.WALL;
+        s.runFromTheStart(() -> {
+            s.crash(s.cluster.process(4), 20_000);
+            s.world.sleep(1_000);
+            long time = s.clients.watermark().now();
+            s.clients.writer().hold("feed", time, TTL);
+            assertThat(s.clients.status().epoch()).isZero();
+
+            s.world.sleep(10_000);
+            assertThat(s.clients.writer().submitAt(time).accepts(time)).isTrue();
+        });
+    }
+
     private void holdingFrom(LongConsumer script) {
         s.clock = ClockMode.WALL;
         s.run(() -> {

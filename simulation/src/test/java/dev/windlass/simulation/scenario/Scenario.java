@@ -47,6 +47,14 @@ final class Scenario {
 
     /** Starts the cluster, waits until it is healthy, and runs the script. Every invariant is checked on the way. */
     void run(Runnable script) {
+        runFromTheStart(() -> {
+            clients.awaitHealth();
+            script.run();
+        });
+    }
+
+    /** Runs the script as soon as the nodes' processes exist. */
+    void runFromTheStart(Runnable script) {
         EngineSettings settings = new EngineSettings(
                 nodes,
                 partitions,
@@ -62,7 +70,6 @@ final class Scenario {
         world.run(() -> {
             cluster = new Cluster(world, settings, tuning, workload, probe.attachTo(workload.plan()));
             clients = new Clients(cluster);
-            clients.awaitHealth();
             script.run();
         });
     }
