@@ -2,6 +2,7 @@ package dev.windlass.server.http;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Response;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.DatabindException;
 
 /**
  * A 200 reply. It ends only when its endpoint returns. If the endpoint throws instead, the client gets a problem while
@@ -43,6 +45,13 @@ public final class Reply {
         try (JsonGenerator json = Json.MAPPER.createGenerator(body(Json.MEDIA_TYPE))) {
             writer.accept(json);
             json.writeRaw('\n');
+        } catch (DatabindException e) {
+            // A long reply is sent while it is written, and the library wraps whatever stops that.
+            throw switch (e.getCause()) {
+                case IOException hungUp -> new UncheckedIOException(hungUp);
+                case Problem refusal -> refusal;
+                case null, default -> e;
+            };
         }
     }
 
