@@ -12,6 +12,8 @@ import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -105,30 +107,38 @@ class RemoteCommandsIT {
                         .mapToObj(row -> -random.nextInt(1, 500) + ",-1," + (100 + row % 20) * MINUTE + "\n")
                         .collect(joining()));
         try (Launch first = Launch.start(folder, "ingest", file, "--url", url)) {
-            RunningCluster.await(
-                    "the first windows",
-                    () -> cluster.get(0, "/v1/status")
-                                    .json()
-                                    .get("first_open_window")
-                                    .asLong()
-                            > 100);
+            awaitClosed(100);
             first.process().destroyForcibly();
         }
 
         CommandRun second = windlass("ingest", file.toString());
 
         assertThat(second.out()).startsWith("1000000 rows read: 1000000 accepted, 0 refused");
-        for (int window = 100; window < 120; window++) {
-            assertThat(cluster.get(0, "/v1/windows/" + window)
-                            .json()
-                            .get("links")
-                            .asLong())
-                    .isEqualTo(50_000);
+        assertLinksInEach(100, 120, 50_000);
+    }
+
+    /** The heap decides how the file is sorted and how many batches are under way, and must not decide what they hold. */
+    @Test
+    @Order(4)
+    void ingestsWithHeapsOfAnySizeSendTheSameBatches() throws IOException {
+        Path file = Files.writeString(
+                folder.resolve("texts.csv"),
+                IntStream.range(0, 600_000)
+                        .mapToObj(row -> "x:" + row % 499 + ",x:hub," + (200 + row % 20) * MINUTE + ",card\n")
+                        .collect(joining()));
+        try (Launch first = ingest(file, "-Xmx64m")) {
+            awaitClosed(200);
+            first.process().destroyForcibly();
         }
+
+        for (String heap : List.of("-Xmx96m", "-Xmx1g")) {
+            assertThat(ingest(file, heap).output()).startsWith("600000 rows read: 600000 accepted, 0 refused");
+        }
+        assertLinksInEach(200, 220, 30_000);
     }
 
     @Test
-    @Order(4)
+    @Order(5)
     void aRealGraphInOneMinuteWindowsHasTheLabelsThatComponentsGives() throws IOException {
         Path whole = ROOT.resolve("../shared/data/soc-sign-bitcoinotc.csv");
         assumeTrue(Files.exists(whole));
@@ -146,13 +156,38 @@ class RemoteCommandsIT {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void afterGoingLiveAFileIsSentWithoutMovingTheClock() throws IOException {
         assertThat(windlass("go-live").exitCode()).isZero();
         RunningCluster.await("the wall clock", () -> windlass("status").out().contains("wall"));
         Path file = Files.writeString(folder.resolve("live.csv"), "1,2," + (System.currentTimeMillis() + 5 * MINUTE));
 
         assertThat(windlass("ingest", file.toString()).out()).contains("1 accepted, 0 refused");
+    }
+
+    private static Launch ingest(Path file, String heap) throws IOException {
+        return Launch.startWith(
+                Map.of("WINDLASS_JAVA_OPTS", heap), Launch.LAUNCHER, folder, "ingest", file, "--url", url);
+    }
+
+    private static void awaitClosed(long window) {
+        RunningCluster.await(
+                "the first windows",
+                () -> cluster.get(0, "/v1/status")
+                                .json()
+                                .get("first_open_window")
+                                .asLong()
+                        > window);
+    }
+
+    private static void assertLinksInEach(int fromWindow, int untilWindow, long links) {
+        for (int window = fromWindow; window < untilWindow; window++) {
+            assertThat(cluster.get(0, "/v1/windows/" + window)
+                            .json()
+                            .get("links")
+                            .asLong())
+                    .isEqualTo(links);
+        }
     }
 
     private static CommandRun windlass(String... arguments) {
