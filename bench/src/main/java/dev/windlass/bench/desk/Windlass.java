@@ -7,6 +7,7 @@ import dev.windlass.bench.http.RequestFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +44,15 @@ public record Windlass(List<String> arguments) {
         return new Windlass(Stream.concat(arguments.stream(), Stream.of(more)).toList());
     }
 
+    /** Starts the command, which the caller must end. */
+    public Process start(Redirect errors) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                Stream.concat(Stream.of(launcher()), arguments.stream()).toList());
+        // Those flags are for the nodes.
+        builder.environment().remove("WINDLASS_JAVA_OPTS");
+        return builder.redirectError(errors).start();
+    }
+
     /** Runs to the end, and fails unless the command succeeds. */
     public <T> Result<T> run(BodyReader<T> reader) throws InterruptedException {
         try {
@@ -58,11 +68,7 @@ public record Windlass(List<String> arguments) {
     }
 
     private <T> Result<T> run(BodyReader<T> reader, Path errors) throws IOException, InterruptedException {
-        ProcessBuilder builder = new ProcessBuilder(
-                Stream.concat(Stream.of(launcher()), arguments.stream()).toList());
-        // Those flags are for the nodes.
-        builder.environment().remove("WINDLASS_JAVA_OPTS");
-        Process process = builder.redirectError(errors.toFile()).start();
+        Process process = start(Redirect.to(errors.toFile()));
         try (InputStream out = process.getInputStream()) {
             T output = reader.read(out);
             if (process.waitFor() != 0) {

@@ -79,17 +79,15 @@ public final class KafkaBenchmark {
     }
 
     private String timeSource(Admin admin, long links) throws IOException, InterruptedException, ExecutionException {
-        ProcessBuilder builder = new ProcessBuilder(
-                Windlass.launcher(),
+        Windlass command = new Windlass(
                 "kafka",
                 topic,
                 "--group=" + topic,
                 "--brokers=" + brokers,
                 "--url=" + run.target().urls().getFirst());
-        // Those flags are for the nodes.
-        builder.environment().remove("WINDLASS_JAVA_OPTS");
+
         long startNanos = System.nanoTime();
-        Process source = builder.redirectError(Redirect.INHERIT).start();
+        Process source = command.start(Redirect.INHERIT);
         try {
             while (committed(admin) < links) {
                 if (!source.isAlive()) {

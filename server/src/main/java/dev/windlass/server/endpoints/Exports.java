@@ -1,15 +1,12 @@
 package dev.windlass.server.endpoints;
 
-import dev.windlass.api.Rows;
-import dev.windlass.components.link.LinkEnd;
-import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
-import dev.windlass.server.text.CsvWriter;
 import dev.windlass.server.text.LabelsCsv;
+import dev.windlass.server.text.LinksCsv;
 import dev.windlass.server.text.Numbers;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,26 +46,13 @@ record Exports(Backend backend) {
     void links(Call call, Reply reply) {
         backend.requireComponents();
         long window = backend.windowInPath(call);
-        CsvWriter csv = new CsvWriter(csvOf(window, reply));
-        csv.row("src", "dst", "time", "kind");
-        backend.engine().readInput(window, links -> {
-            for (int row = 0; row < links.size(); row++) {
-                writeEnd(LinkEnd.SRC, links, row, csv);
-                writeEnd(LinkEnd.DST, links, row, csv);
-                csv.number(LinkRows.time(links, row));
-                csv.text(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
-                csv.endRow();
-            }
-        });
+        LinksCsv csv = new LinksCsv(csvOf(window, reply));
+        backend.engine().readInput(window, csv::write);
         csv.flush();
     }
 
     private <T> Iterator<T> givingWay(Iterator<Labels> pages, Function<Labels, T> finish) {
         return new GivingWay<>(pages, finish, backend.engine()::awaitIdle);
-    }
-
-    private static void writeEnd(LinkEnd end, Rows links, int row, CsvWriter csv) {
-        csv.account(end.key(links, row), links.bytes(), end.textOffset(links, row), end.textLength(links, row));
     }
 
     static OutputStream csvOf(long window, Reply reply) {

@@ -51,6 +51,7 @@ public final class Routes {
         Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, heapBytes / 32);
 
         Lane backups = new Lane("calls of backups and restores", MAX_BACKUP_CALLS, heapBytes / 16);
+        Ingest ingest = new Ingest(backend);
         Control control = new Control(backend);
         Holding holding = new Holding(backend);
         Windows windows = new Windows(backend);
@@ -67,8 +68,8 @@ public final class Routes {
                 get("/console/{file}", PUBLIC, pages, Pages::consoleFile),
                 get("/openapi.json", PUBLIC, pages, Pages::openApi),
                 get("/metrics", ANY_ROLE, controls, control::metrics),
-                post("/v1/links", INGEST, writes, new Ingest(backend)::links),
-                post("/v1/records", INGEST, writes, new Ingest(backend)::records),
+                post("/v1/links", INGEST, writes, ingest::links),
+                post("/v1/records", INGEST, writes, ingest::records),
                 get("/v1/job", ANY_ROLE, controls, jobs::describe),
                 post("/v1/job/cancel", ADMIN, controls, jobs::cancel),
                 post("/v1/job/resume", ADMIN, controls, jobs::resume),
@@ -76,7 +77,7 @@ public final class Routes {
                 get("/v1/stores/{store}/entry", READ, reads, jobs::entry),
                 post("/v1/watermark", INGEST, controls, control::watermark),
                 post("/v1/holds/{name}", INGEST, controls, holding::hold),
-                new Route("DELETE", "/v1/holds/{name}", INGEST, controls, withProblems(holding::release)),
+                delete("/v1/holds/{name}", INGEST, controls, holding::release),
                 post("/v1/clock", ADMIN, controls, control::clock),
                 get("/v1/status", ANY_ROLE, controls, control::status),
                 get("/v1/nodes", ANY_ROLE, controls, resizing::list),
@@ -102,7 +103,7 @@ public final class Routes {
                 get("/v1/watchlists/{name}", READ, lists, watching::one),
                 post("/v1/watchlists/{name}/add", READ, lists, watching::add),
                 post("/v1/watchlists/{name}/remove", READ, lists, watching::remove),
-                new Route("DELETE", "/v1/watchlists/{name}", READ, lists, withProblems(watching::delete)),
+                delete("/v1/watchlists/{name}", READ, lists, watching::delete),
                 get("/v1/watchlists/{name}/events", READ, watchers, watching::events),
                 get("/v1/backup", ADMIN, backups, backup::describe),
                 get("/v1/backup/partitions/{partition}", ADMIN, backups, backup::page),
@@ -121,6 +122,10 @@ public final class Routes {
 
     private static Route post(String pattern, Access access, Lane lane, Endpoint endpoint) {
         return new Route("POST", pattern, access, lane, withProblems(endpoint));
+    }
+
+    private static Route delete(String pattern, Access access, Lane lane, Endpoint endpoint) {
+        return new Route("DELETE", pattern, access, lane, withProblems(endpoint));
     }
 
     private static Endpoint withProblems(Endpoint endpoint) {

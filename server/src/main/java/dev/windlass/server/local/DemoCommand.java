@@ -126,10 +126,9 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     private static int freePorts() {
-        return IntStream.range(0, PORT_RANGES_TO_TRY)
-                .map(range -> Addresses.DEFAULT_PORT + range * NODES * Port.PER_NODE)
-                .filter(first -> LocalCluster.findBusyPort(NODES, first).isEmpty())
-                .findFirst()
+        IntStream candidates = IntStream.range(0, PORT_RANGES_TO_TRY)
+                .map(range -> Addresses.DEFAULT_PORT + range * NODES * Port.PER_NODE);
+        return LoopbackPorts.findFree(NODES, candidates)
                 .orElseThrow(() -> new CommandFailure("No free ports were found: name some with --port"));
     }
 }

@@ -7,7 +7,6 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.cluster.Departure;
 import dev.windlass.cluster.NodeAddress;
-import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
@@ -22,8 +21,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,26 +62,8 @@ final class LocalCluster {
         this.directory = directory;
         this.settings = settings;
         this.secure = secure;
-        NodeList first = CommandFailure.onBadInput(() -> firstList(settings.nodes(), firstPort));
+        NodeList first = CommandFailure.onBadInput(() -> LoopbackPorts.firstList(settings.nodes(), firstPort));
         this.nodes = new LocalNodes(directory, first, first);
-    }
-
-    /** Returns a port that a cluster would need and cannot have, with the reason. */
-    static Optional<String> findBusyPort(int nodes, int firstPort) {
-        return findBusyPort(firstList(nodes, firstPort).addresses());
-    }
-
-    private static Optional<String> findBusyPort(List<NodeAddress> addresses) {
-        for (NodeAddress node : addresses) {
-            for (Port port : Port.values()) {
-                try (ServerSocket probe = new ServerSocket()) {
-                    probe.bind(new InetSocketAddress(node.host(), node.port(port)));
-                } catch (IOException e) {
-                    return Optional.of(node.hostAndPort(port) + ": " + e.getMessage());
-                }
-            }
-        }
-        return Optional.empty();
     }
 
     List<URI> urls() {
@@ -101,8 +80,8 @@ final class LocalCluster {
         Files.deleteIfExists(directory.listing());
         nodes = nodes.refreshed();
         int firstPort = nodes.first().addressOf(0).basePort();
-        Optional<String> busy =
-                findBusyPort(nodes.members().stream().map(Node::address).toList());
+        Optional<String> busy = LoopbackPorts.findBusy(
+                nodes.members().stream().map(Node::address).toList());
         if (busy.isPresent()) {
             throw new CommandFailure("Cannot listen on %s. The nodes take ports %d to %d: choose others with --port."
                     .formatted(busy.get(), firstPort, firstPort + settings.nodes() * Port.PER_NODE - 1));
@@ -302,9 +281,5 @@ final class LocalCluster {
         for (Path pidFile : directory.nodePidFiles()) {
             PidFile.killOwner(pidFile);
         }
-    }
-
-    private static NodeList firstList(int nodes, int firstPort) {
-        return NodeConfig.onLoopback(0, nodes, firstPort, Path.of("")).known().list();
     }
 }

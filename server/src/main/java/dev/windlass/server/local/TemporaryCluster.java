@@ -31,11 +31,8 @@ public final class TemporaryCluster implements AutoCloseable {
     /** Returns once all nodes are up. */
     public static TemporaryCluster start(Settings settings) throws IOException, InterruptedException {
         // At random, because commands that start together would all find the same range free.
-        int firstPort = new Random()
-                .ints(PORT_RANGES_TO_TRY, MIN_PORT, MAX_PORT)
-                .filter(first ->
-                        LocalCluster.findBusyPort(settings.nodes(), first).isEmpty())
-                .findFirst()
+        int firstPort = LoopbackPorts.findFree(
+                        settings.nodes(), new Random().ints(PORT_RANGES_TO_TRY, MIN_PORT, MAX_PORT))
                 .orElseThrow(() -> new CommandFailure("No free ports were found"));
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-run-"));
         LocalCluster cluster = new LocalCluster(directory, settings, firstPort, /* secure= */ false);

@@ -18,11 +18,7 @@ public final class ClockCommands {
 
         @Override
         int run(WindlassClient client) {
-            try {
-                client.advanceWatermark(Times.parseMillis(time));
-            } catch (IllegalArgumentException e) {
-                throw new CommandFailure(String.valueOf(e.getMessage()), e);
-            }
+            client.advanceWatermark(CommandFailure.onBadInput(() -> Times.parseMillis(time)));
             return 0;
         }
     }

@@ -6,7 +6,7 @@ import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.files.FileLinks;
 import dev.windlass.server.files.SortedLinks;
-import dev.windlass.server.text.CsvWriter;
+import dev.windlass.server.text.LinksCsv;
 import java.io.ByteArrayOutputStream;
 
 /**
@@ -71,20 +71,9 @@ final class FileBatches {
 
     private static byte[] csv(Rows links) {
         ByteArrayOutputStream out = new ByteArrayOutputStream(Math.toIntExact(links.encodedBytes()));
-        CsvWriter csv = new CsvWriter(out);
-        csv.row("src", "dst", "time", "kind");
-        for (int row = 0; row < links.size(); row++) {
-            account(csv, LinkEnd.SRC, links, row);
-            account(csv, LinkEnd.DST, links, row);
-            csv.number(LinkRows.time(links, row));
-            csv.text(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
-            csv.endRow();
-        }
+        LinksCsv csv = new LinksCsv(out);
+        csv.write(links);
         csv.flush();
         return out.toByteArray();
-    }
-
-    private static void account(CsvWriter csv, LinkEnd end, Rows links, int row) {
-        csv.account(end.key(links, row), links.bytes(), end.textOffset(links, row), end.textLength(links, row));
     }
 }

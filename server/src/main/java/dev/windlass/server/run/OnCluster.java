@@ -26,7 +26,6 @@ final class OnCluster implements Runner {
     private final WindlassClient sender;
     private final Status status;
     private final RecordUpload upload;
-    private long lastWindow;
 
     OnCluster(InputColumns input, TemporaryCluster cluster) {
         this.cluster = cluster;
@@ -47,9 +46,9 @@ final class OnCluster implements Runner {
 
     @Override
     public void export(StoreColumns<?, ?> store, OutputStream out) throws IOException, InterruptedException {
-        lastWindow = upload.finish().orElse(0);
+        long lastWindow = upload.finish().orElse(0);
         client.advanceWatermark(status.startOf(lastWindow + 1));
-        while (!isPublished()) {
+        while (!isPublished(lastWindow)) {
             requireNoFailure();
         }
         try (InputStream rows = client.job().export(store.store().name(), lastWindow)) {
@@ -65,9 +64,9 @@ final class OnCluster implements Runner {
         cluster.close();
     }
 
-    private boolean isPublished() {
+    private boolean isPublished(long window) {
         try {
-            client.window(lastWindow, POLL);
+            client.window(window, POLL);
             return true;
         } catch (WindlassException e) {
             if (e.status() == NOT_PUBLISHED) {
