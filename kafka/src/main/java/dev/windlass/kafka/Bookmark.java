@@ -16,7 +16,7 @@ import org.apache.kafka.common.KafkaException;
  *
  * @param offset every record before it has its verdict, and its dead letter if it needs one
  * @param time how far the partition's links have come in time
- * @param lastTime the time of the last accepted link
+ * @param lastTime the time of the last link that counts towards {@code time}
  * @param intents the batches that may have been sent. The first starts at {@code offset}, and each other where the one
  *     before it ends.
  */
@@ -95,10 +95,10 @@ record Bookmark(long offset, long time, long lastTime, List<Intent> intents) {
      * Moves past the first intent. A time counts once two links in a row have reached it, so one link from a fast clock
      * makes no other late.
      */
-    Bookmark settling(long... acceptedTimes) {
+    Bookmark settling(long... shownTimes) {
         long reached = time;
         long last = lastTime;
-        for (long linkTime : acceptedTimes) {
+        for (long linkTime : shownTimes) {
             reached = Math.max(reached, Math.min(last, linkTime));
             last = linkTime;
         }

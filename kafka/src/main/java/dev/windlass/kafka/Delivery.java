@@ -21,9 +21,9 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
     private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
     private static final int KEY_REUSED = 422;
 
-    /** What a batch came to. */
+    /** What a batch came to. {@code shownTimes} are those that tell how far its partition has come, in order. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Outcome(long[] acceptedTimes, long accepted, long rejected) {}
+    record Outcome(long[] shownTimes, long accepted, long rejected) {}
 
     Outcome deliver(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records)
             throws InterruptedException, ExecutionException {
@@ -42,19 +42,27 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
         // Only now, so that an outage of the cluster does not write the same letters at every attempt.
         List<Future<?>> letters = new ArrayList<>();
         invalid.forEach(each -> letters.add(deadLetters.write(each.record(), "invalid", each.detail())));
-        BitSet rejected = new BitSet();
+        // Late links count, or the few from fast clocks among them would seem to come in a row.
+        BitSet disregarded = new BitSet();
         for (Verdict.Rejection rejection : verdict.rejected()) {
-            rejected.set(rejection.index());
+            disregarded.set(rejection.index(), !rejection.reason().equals("late"));
             letters.add(deadLetters.write(origins.get(rejection.index()), rejection.reason(), rejection.explanation()));
         }
         for (Future<?> letter : letters) {
             letter.get();
         }
-        long[] acceptedTimes = IntStream.range(0, links.size())
-                .filter(index -> !rejected.get(index))
-                .mapToLong(index -> links.get(index).time())
+        long[] shownTimes = IntStream.range(0, links.size())
+                .filter(index -> !disregarded.get(index))
+                .mapToLong(index -> timeShownBy(links.get(index), origins.get(index)))
                 .toArray();
-        return new Outcome(acceptedTimes, verdict.accepted(), letters.size());
+        return new Outcome(shownTimes, verdict.accepted(), letters.size());
+    }
+
+    /** A link from after its record was written comes from a fast clock, and says nothing of the records behind it. */
+    private static long timeShownBy(Link link, ConsumerRecord<?, ?> origin) {
+        return origin.timestamp() == ConsumerRecord.NO_TIMESTAMP
+                ? link.time()
+                : Math.min(link.time(), origin.timestamp());
     }
 
     private record Invalid(ConsumerRecord<byte[], byte[]> record, String detail) {}

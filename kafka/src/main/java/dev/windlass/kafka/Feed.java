@@ -73,7 +73,7 @@ final class Feed {
     /** Moves on past the oldest batch, which has its verdict. */
     void settle(Delivery.Outcome outcome) {
         bytes -= bytesOf(parcels.removeFirst().records());
-        bookmark = bookmark.settling(outcome.acceptedTimes());
+        bookmark = bookmark.settling(outcome.shownTimes());
         pack();
     }
 

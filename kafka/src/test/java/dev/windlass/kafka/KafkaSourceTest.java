@@ -251,12 +251,42 @@ class KafkaSourceTest {
     }
 
     @Test
+    void twoFastLinksWithALateOneBetweenThemAreNotInARow() throws Exception {
+        produce(0, 0, 2, 5_000);
+        start(Duration.ZERO, NEVER);
+        await(() -> cluster.firstOpenWindow() == 5);
+
+        produce(0, 2, 3, 9_000);
+        produce(0, 3, 4, 4_000);
+        produce(0, 4, 5, 9_000);
+        produce(0, 5, 7, 6_000);
+
+        assertThatWindowsCloseUpTo(6, 7);
+    }
+
+    @Test
+    void linksTakeTheirPartitionNoFurtherThanTheirRecordsTimestamps() throws Exception {
+        for (int id = 0; id < 3; id++) {
+            producer.send(new ProducerRecord<>(topic, 0, 2_000L, null, link(id, 9_000)))
+                    .get();
+        }
+        start(Duration.ZERO, NEVER);
+
+        assertThatWindowsCloseUpTo(2, 3);
+    }
+
+    @Test
     void aMissingTopicIsNamed() {
         topic = "mistyped";
         try (WindlassClient client = new WindlassClient(cluster.url())) {
             assertThatThrownBy(new KafkaSource(settings(NEVER, NEVER), client)::run)
                     .hasMessage("Kafka has no topic 'mistyped'");
         }
+    }
+
+    private void assertThatWindowsCloseUpTo(long firstOpenWindow, long records) throws Exception {
+        await(() -> committedOffsets() == records && cluster.firstOpenWindow() >= firstOpenWindow);
+        assertThat(cluster.firstOpenWindow()).isEqualTo(firstOpenWindow);
     }
 
     private SourceSettings settings(Duration idleAfter, Duration maxHold) {
