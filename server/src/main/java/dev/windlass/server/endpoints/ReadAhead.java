@@ -1,5 +1,6 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.server.Futures;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -7,7 +8,6 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -27,7 +27,7 @@ final class ReadAhead<T> implements Iterator<T>, AutoCloseable {
     /** Throws what a source threw. */
     @Override
     public boolean hasNext() {
-        while (!fetches.isEmpty() && await(fetches.element()).isEmpty()) {
+        while (!fetches.isEmpty() && Futures.resultOf(fetches.element().page()).isEmpty()) {
             fetches.remove();
         }
         return !fetches.isEmpty();
@@ -40,7 +40,7 @@ final class ReadAhead<T> implements Iterator<T>, AutoCloseable {
         }
         Fetch<T> done = fetches.remove();
         fetch(done.source());
-        return await(done).orElseThrow();
+        return Futures.resultOf(done.page()).orElseThrow();
     }
 
     /** Returns at once. Fetches that are under way run to their end. */
@@ -54,13 +54,5 @@ final class ReadAhead<T> implements Iterator<T>, AutoCloseable {
                 source,
                 CompletableFuture.supplyAsync(
                         () -> source.hasNext() ? Optional.of(source.next()) : Optional.empty(), threads)));
-    }
-
-    private Optional<T> await(Fetch<T> fetch) {
-        try {
-            return fetch.page().join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 }

@@ -1,11 +1,11 @@
 package dev.windlass.server.files;
 
+import dev.windlass.server.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
@@ -47,7 +47,7 @@ final class Sections implements AutoCloseable {
             pending.add(new Pending(lines, lines.thenApplyAsync(this::read, parsers)));
         }
         Pending next = pending.remove();
-        Lines lines = resultOf(next.lines());
+        Lines lines = Futures.resultOf(next.lines());
         Section.Unfinished open = unfinished;
         if (open != null && (lines.text().isEmpty() || open.lines().text().length() > Row.MAX_CHARS)) {
             throw open.failure();
@@ -55,8 +55,9 @@ final class Sections implements AutoCloseable {
         if (lines.text().isEmpty()) {
             return null;
         }
-        Section section =
-                open == null ? resultOf(next.section()) : read(open.lines().followedBy(lines));
+        Section section = open == null
+                ? Futures.resultOf(next.section())
+                : read(open.lines().followedBy(lines));
         unfinished = section.unfinished;
         return section;
     }
@@ -71,14 +72,6 @@ final class Sections implements AutoCloseable {
 
     private Section read(Lines lines) {
         return lines.text().isEmpty() ? new Section() : readers.get().read(lines);
-    }
-
-    private static <T> T resultOf(CompletableFuture<T> task) {
-        try {
-            return task.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 
     @Override

@@ -3,7 +3,7 @@ package dev.windlass.server.files;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
-import dev.windlass.server.CommandFailure;
+import dev.windlass.server.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -12,7 +12,6 @@ import java.util.HexFormat;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -63,7 +62,7 @@ public final class SortedLinks implements AutoCloseable {
         size += links.size();
         unsorted.addRange(links, 0, links.size());
         if (unsorted.encodedBytes() >= runBytes) {
-            awaitSpill();
+            Futures.resultOf(spilling);
             Rows full = unsorted;
             unsorted = spilled;
             unsorted.truncate(0);
@@ -89,7 +88,7 @@ public final class SortedLinks implements AutoCloseable {
     }
 
     public boolean hasNext() {
-        awaitSpill();
+        Futures.resultOf(spilling);
         spilled.clear();
         if (!unsorted.isEmpty()) {
             addRun(unsorted, /* spill= */ false);
@@ -117,14 +116,6 @@ public final class SortedLinks implements AutoCloseable {
             if (run.moveTo(end)) {
                 runs.add(run);
             }
-        }
-    }
-
-    private void awaitSpill() {
-        try {
-            spilling.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof CommandFailure failure ? failure : e;
         }
     }
 

@@ -106,7 +106,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--grid-from",
             paramLabel = "N",
-            description = "From this many nodes on, messages travel by row and column. Default: 40.")
+            description = "From this many nodes on, messages travel through a grid. Default: 40.")
     private int gridFromNodes = Tuning.defaults().gridFromNodes();
 
     @Option(
