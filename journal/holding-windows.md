@@ -22,3 +22,13 @@ and not a client that keeps renewing. For Kafka that bound is the source's.
 **Measured.** `windlass check local mixed --clock kafka-wall --duration 3m --rate 5000 --seed 12` passed, on six shared cores:
 22 faults, of which 11 killed or paused sources, and 1,240,362 links, of which no timely one was rejected. The lag paid for it:
 median 6.9 s, worst 27 s, since a dead member's partitions go unread for its session of 10 s.
+
+## Fast clocks released the hold
+
+A longer outside check, on one node with no faults, found 148,266 links that were in Kafka in time and came out `late`. A partition
+had reached a time once two accepted links in a row had. In a backlog of late links, two from fast clocks that lay hundreds of
+records apart were such a pair. The partition jumped to the present, which made more of its backlog late, and so more pairs.
+
+Counting late links mends that, but not two fast links that really are neighbours, which that run had about ten times. So a link
+also counts only up to its record's timestamp. Denied and future links are still passed over, since nothing has vouched for their
+times. The price is that a producer with timestamps far in the past holds windows up.
