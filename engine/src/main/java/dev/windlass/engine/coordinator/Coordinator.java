@@ -14,15 +14,12 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One term of one coordinator. A single fiber compares the reports with the control record, stores what follows from
@@ -32,7 +29,6 @@ final class Coordinator {
     /** A write makes this the only coordinator for this long from its start. {@link Election} waits longer. */
     static final long LEASE_MILLIS = 1_500;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final String NO_LEASE = "The coordinator cannot reach a majority of the voters";
     private static final long RENEW_MILLIS = 400;
     private static final long TICK_MILLIS = 100;
@@ -42,9 +38,6 @@ final class Coordinator {
 
     /** A coordinator that hears no majority of the voters for this long makes way for one that may. */
     private static final int RESIGN_AFTER_ROUNDS = 24;
-
-    private static final long FIRST_RETRY_MILLIS = 500;
-    private static final long MAX_RETRY_MILLIS = 10_000;
 
     /** Partitions move just after a commit, or when the next window is at least this far off. */
     private static final long LULL_MILLIS = 10_000;
@@ -56,7 +49,7 @@ final class Coordinator {
     private final CutOffs cutOffs;
     private final Herald herald;
     private final SlowNodes slowNodes;
-    private final Membership membership;
+    private final Planner planner;
     private final WallCloser wallCloser;
     private final HistoryPages pages;
     private final Signal news;
@@ -64,16 +57,10 @@ final class Coordinator {
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
     private Committer committer;
     private boolean hasNews;
-    private boolean hasPlanned;
     private long decisions;
     private long wroteAt;
     private long committedAt;
     private long lastMajorityRound;
-    private boolean cancelled;
-    private long cancelledEpoch;
-    private String failure = "";
-    private long retryMillis = FIRST_RETRY_MILLIS;
-    private long retryAt = Long.MAX_VALUE;
 
     /** {@code claimedAt} is when the write began that made this node the coordinator. */
     Coordinator(NodeContext node, Cell<Control> cell, int predecessor, long claimedAt, Patience patience) {
@@ -87,7 +74,7 @@ final class Coordinator {
         this.herald =
                 new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
         this.slowNodes = new SlowNodes(roster);
-        this.membership = new Membership(fibers, roster, slowNodes);
+        this.planner = new Planner(node, roster, slowNodes);
         this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
         this.pages = new HistoryPages(fibers, node.platform().metadata());
         this.news = new Signal(fibers);
@@ -158,18 +145,10 @@ final class Coordinator {
                 otherwise);
     }
 
-    /** Cancelling has the running attempt replaced, like one that failed, and gives its successor no batch. */
     void setCancelled(boolean wanted) {
-        long epoch = readControl().plan().epoch();
-        if (wanted && !cancelled) {
-            cancelledEpoch = epoch;
-            retryAt = fibers.now();
-        }
-        cancelled = wanted;
+        planner.setCancelled(wanted, readControl().plan());
         wake();
-        await(
-                () -> !cancelled || cell.value().plan().epoch() > cancelledEpoch,
-                "The running window is not dropped yet");
+        await(() -> !planner.stillRunsCancelledAttempt(cell.value().plan()), "The running window is not dropped yet");
     }
 
     long clusterTime() {
@@ -213,26 +192,33 @@ final class Coordinator {
     /** It first drops itself from the plan, so that its successor need not find out again that it is slow. */
     private boolean isTooSlowForOffice() {
         return slowNodes.isSlow(node.id())
-                && hasPlanned
+                && planner.hasPlanned()
                 && roster.round() >= RESIGN_AFTER_ROUNDS
                 && cell.value().plan().members().stream().noneMatch(member -> member.node() == node.id());
     }
 
     /** A window that waits for a failed attempt to be retried is not held up by any node, but the retry may be. */
     private boolean windowsWait() {
-        Watermark watermark = cell.value().watermark();
-        long dueBelow = watermark.clock() == ClockMode.MANUAL
-                ? watermark.firstOpen()
-                : wallCloser.dueBelow(cell.value(), clusterTime());
-        return !cancelled
-                && retryAt == Long.MAX_VALUE
-                && (committer.batch() != null || cell.value().published() + 1 < dueBelow);
+        Control control = cell.value();
+        long dueBelow = control.watermark().clock() == ClockMode.MANUAL
+                ? control.watermark().firstOpen()
+                : wallCloser.dueBelow(control, clusterTime());
+        return !planner.isCancelled()
+                && !planner.awaitsRetry()
+                && (committer.batch() != null || control.published() + 1 < dueBelow);
     }
 
     private Diagnosis diagnose(long leastEcho) {
         roster.follow(node.lineup());
         return new Diagnosis(
-                cell.value(), roster, slowNodes, node.settings(), committer.batch(), failure, cancelled, leastEcho);
+                cell.value(),
+                roster,
+                slowNodes,
+                node.settings(),
+                committer.batch(),
+                planner.failure(),
+                planner.isCancelled(),
+                leastEcho);
     }
 
     private void decide() {
@@ -242,12 +228,14 @@ final class Coordinator {
         while (!proposals.isEmpty()) {
             next = proposals.remove().apply(next);
         }
-        next = closeByWallClock(next);
-        Optional<Plan> plan = replan(next);
+        next = wallCloser.advance(next);
+        Optional<Plan> plan = planner.replan(next, isLull(next));
         if (plan.isPresent()) {
             committer = new Committer(node, roster);
             next = next.withPlan(plan.get());
-        } else if (hasPlanned && !cancelled && !next.progress().isRestoring()) {
+        } else if (planner.hasPlanned()
+                && !planner.isCancelled()
+                && !next.progress().isRestoring()) {
             next = committer.advance(next, clusterTime());
         }
         if (committer.batch() != null && !committer.batch().equals(running)) {
@@ -262,82 +250,19 @@ final class Coordinator {
         }
     }
 
-    private Control closeByWallClock(Control control) {
-        Watermark watermark = control.watermark();
-        if (watermark.clock() == ClockMode.MANUAL || roster.clusterTime().isEmpty()) {
-            return control;
-        }
-        long time = clusterTime();
-        long below = control.plan().epoch() == 0
-                ? wallCloser.dueBelow(control, time)
-                : wallCloser.closableBelow(control, time);
-        return below > watermark.firstOpen()
-                ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, time))
-                : control;
-    }
-
-    /** A new coordinator always makes a new plan, because it does not know which batch its predecessor began. */
-    private Optional<Plan> replan(Control control) {
-        Plan plan = control.plan();
-        if (retryAt == Long.MAX_VALUE && hasPlanned) {
-            plan.members().stream()
-                    .flatMap(member -> roster.current(member, plan).stream())
-                    .map(report -> report.loop().failure())
-                    .filter(text -> !text.isEmpty())
-                    .findFirst()
-                    .ifPresent(this::noteFailure);
-        }
-        boolean lull = isLull(control);
-        boolean renew = !hasPlanned || fibers.now() >= retryAt || membership.isTimeToEvenOut(plan, lull);
-        return membership
-                .choose(plan, lull)
-                .filter(members -> renew || !members.equals(plan.members()))
-                // A job that failed may have been mended since, and must not resume from the old code's cut.
-                .map(members -> Assignment.next(
-                        plan,
-                        members,
-                        members.size() >= node.tuning().gridFromNodes(),
-                        control.base(),
-                        retryAt == Long.MAX_VALUE ? control.cut() : null));
-    }
-
     private boolean isLull(Control control) {
         boolean idle = committer.batch() == null
                 && control.published() + 1 == control.watermark().firstOpen();
         return idle && (fibers.now() - committedAt < RENEW_MILLIS || millisUntilDue() > LULL_MILLIS);
     }
 
-    private void noteFailure(String cause) {
-        failure = cause;
-        retryAt = fibers.now() + retryMillis;
-        retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
-    }
-
     private void noteWritten(Control before, Control after) {
         if (after.plan().epoch() > before.plan().epoch()) {
-            hasPlanned = true;
-            retryAt = Long.MAX_VALUE;
-            membership.noteReplanned(before.plan(), after.plan());
-            LOG.info(
-                    "Epoch {}: {} of {} nodes work on from window {}; down: {}; slow: {}; unreachable: {}; patience: {}",
-                    after.plan().epoch(),
-                    after.plan().members().size(),
-                    roster.lineup().count(),
-                    after.published() + 1,
-                    roster.nodes().filter(roster::isDown).boxed().toList(),
-                    roster.nodes().filter(slowNodes::isSlow).boxed().toList(),
-                    roster.nodes()
-                            .filter(other -> roster.live(other).isPresent())
-                            .flatMap(other -> Arrays.stream(roster.unreachableFrom(other)))
-                            .distinct()
-                            .boxed()
-                            .toList(),
-                    roster.patience().factor());
+            planner.noteReplanned(before, after);
         }
         if (after.published() > before.published()) {
             committedAt = fibers.now();
-            failure = "";
-            retryMillis = FIRST_RETRY_MILLIS;
+            planner.noteCommitted();
         }
         if (after.history().recent().size() > Batch.MAX_WINDOWS) {
             write(withTidyHistory(after));

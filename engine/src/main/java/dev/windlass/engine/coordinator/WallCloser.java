@@ -1,7 +1,9 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.List;
@@ -61,8 +63,21 @@ final class WallCloser {
                 control.holds().firstHeld());
     }
 
-    /** Returns the window before which all may close now. Called at least a few times a second. */
-    long closableBelow(Control control, long clusterTime) {
+    /** Returns the control record with every window closed that may be now. Called at least a few times a second. */
+    Control advance(Control control) {
+        Watermark watermark = control.watermark();
+        if (watermark.clock() == ClockMode.MANUAL || roster.clusterTime().isEmpty()) {
+            return control;
+        }
+        long time = herald.clusterTime();
+        // Before the first plan there is no ingest, and so no outage of it.
+        long below = control.plan().epoch() == 0 ? dueBelow(control, time) : closableBelow(control, time);
+        return below > watermark.firstOpen()
+                ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, time))
+                : control;
+    }
+
+    private long closableBelow(Control control, long clusterTime) {
         long now = fibers.now();
         long firstOpen = control.watermark().firstOpen();
         if (!started) {

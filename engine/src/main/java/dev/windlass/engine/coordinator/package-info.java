@@ -3,5 +3,9 @@
  *
  * <p>Every decision is a change to one stored {@link dev.windlass.engine.coordinator.Control} record, made by compare
  * and set, and announced only afterwards. So decisions have one order, and a deposed coordinator can make none.
+ *
+ * <p>The {@code Election} starts a {@code Coordinator}. The {@code Roster} keeps the nodes' reports. From them the
+ * {@code WallCloser} closes windows, the {@code Planner} makes plans and the {@code Committer} commits. The
+ * {@code Herald} announces the outcome, and the desks answer calls.
  */
 package dev.windlass.engine.coordinator;
