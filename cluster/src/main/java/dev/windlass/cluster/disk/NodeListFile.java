@@ -1,13 +1,11 @@
 package dev.windlass.cluster.disk;
 
 import dev.windlass.cluster.NodeList;
+import dev.windlass.engine.wire.Checksummed;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 import org.slf4j.LoggerFactory;
 
 /** A node's copy of the list of nodes, behind a checksum. A cluster that has never been changed needs none. */
@@ -17,33 +15,22 @@ public record NodeListFile(Path dataDir) {
         if (Files.notExists(path())) {
             return Optional.empty();
         }
-        byte[] bytes = Files.readAllBytes(path());
-        byte[] list = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-        if (list.length == 0 || !Arrays.equals(bytes, withChecksum(list))) {
+        Optional<byte[]> content = Checksummed.contentOf(Files.readAllBytes(path()));
+        if (content.isEmpty()) {
             LoggerFactory.getLogger(NodeListFile.class).warn("{} is damaged, and is passed over", path());
-            return Optional.empty();
         }
         try {
-            return Optional.of(NodeList.FORMAT.decode(list));
+            return content.map(NodeList.FORMAT::decode);
         } catch (IllegalStateException e) {
             throw new IOException(e.getMessage(), e);
         }
     }
 
     public void write(NodeList list) throws IOException {
-        DurableFiles.replace(path(), withChecksum(NodeList.FORMAT.encode(list)));
+        DurableFiles.replace(path(), Checksummed.of(NodeList.FORMAT.encode(list)));
     }
 
     private Path path() {
         return dataDir.resolve("nodes");
-    }
-
-    private static byte[] withChecksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return ByteBuffer.allocate(bytes.length + Integer.BYTES)
-                .put(bytes)
-                .putInt((int) checksum.getValue())
-                .array();
     }
 }

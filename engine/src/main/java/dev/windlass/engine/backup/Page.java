@@ -1,10 +1,8 @@
 package dev.windlass.engine.backup;
 
 import dev.windlass.engine.state.WindowChanges;
+import dev.windlass.engine.wire.Checksummed;
 import dev.windlass.engine.wire.StoredFormat;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * A few megabytes of one partition's backup. Part of the stored format.
@@ -20,29 +18,17 @@ public record Page(long window, int partition, long position, long next, WindowC
 
     /** Returns the stored form, which ends with its own checksum. */
     public byte[] encode() {
-        byte[] content = FORMAT.encode(this);
-        return ByteBuffer.allocate(content.length + Integer.BYTES)
-                .put(content)
-                .putInt(checksum(content))
-                .array();
+        return Checksummed.of(FORMAT.encode(this));
     }
 
     /** Throws {@link IllegalArgumentException} for bytes that are damaged, or are of a later release. */
     public static Page decode(byte[] bytes) {
-        byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-        if (content.length == 0 || ByteBuffer.wrap(bytes).getInt(content.length) != checksum(content)) {
-            throw new IllegalArgumentException("The page does not match its checksum");
-        }
+        byte[] content = Checksummed.contentOf(bytes)
+                .orElseThrow(() -> new IllegalArgumentException("The page does not match its checksum"));
         try {
             return FORMAT.decode(content);
         } catch (RuntimeException e) {
             throw new IllegalArgumentException("The page cannot be read. " + e.getMessage(), e);
         }
-    }
-
-    private static int checksum(byte[] content) {
-        CRC32C crc = new CRC32C();
-        crc.update(content);
-        return (int) crc.getValue();
     }
 }
