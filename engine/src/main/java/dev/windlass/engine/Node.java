@@ -11,7 +11,6 @@ import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
-import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.read.Reads;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.worker.Worker;
@@ -75,32 +74,27 @@ public final class Node implements Engine {
 
     @Override
     public void advanceWatermark(long time) {
-        fibers.enter(() ->
-                context.router().callCoordinator(new CoordinatorCalls.AdvanceWatermark(time), Router.PATIENCE_MILLIS));
+        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.AdvanceWatermark(time)));
     }
 
     @Override
     public void useWallClock() {
-        fibers.enter(
-                () -> context.router().callCoordinator(new CoordinatorCalls.UseWallClock(), Router.PATIENCE_MILLIS));
+        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.UseWallClock()));
     }
 
     @Override
     public void hold(String name, long time, Duration ttl) {
-        fibers.enter(() -> context.router()
-                .callCoordinator(new CoordinatorCalls.Hold(name, time, ttl.toMillis()), Router.PATIENCE_MILLIS));
+        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.Hold(name, time, ttl.toMillis())));
     }
 
     @Override
     public void releaseHold(String name) {
-        fibers.enter(
-                () -> context.router().callCoordinator(new CoordinatorCalls.ReleaseHold(name), Router.PATIENCE_MILLIS));
+        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.ReleaseHold(name)));
     }
 
     @Override
     public void setCancelled(boolean cancelled) {
-        fibers.enter(() ->
-                context.router().callCoordinator(new CoordinatorCalls.SetCancelled(cancelled), Router.PATIENCE_MILLIS));
+        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.SetCancelled(cancelled)));
     }
 
     @Override

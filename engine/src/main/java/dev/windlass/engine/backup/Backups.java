@@ -27,9 +27,8 @@ public final class Backups {
 
     /** Describes a window that is published and still kept. */
     public Head head(long window) {
-        Commit commit = node.fibers()
-                .enter(() ->
-                        node.router().callCoordinator(new CoordinatorCalls.ReadCommit(window), Router.PATIENCE_MILLIS));
+        Commit commit =
+                node.fibers().enter(() -> node.router().callCoordinator(new CoordinatorCalls.ReadCommit(window)));
         return new Head(
                 shape(),
                 new Commit(
@@ -79,7 +78,7 @@ public final class Backups {
                     "The backup has " + head.shape().describe() + ", but this cluster has " + shape().describe());
         }
         var request = new BackupCalls.BeginRestore(backup, head.window());
-        node.fibers().enter(() -> node.router().callCoordinator(request, Router.PATIENCE_MILLIS));
+        node.fibers().enter(() -> node.router().callCoordinator(request));
     }
 
     /** Returns the position of the page that a partition needs, or {@link Page#END} once all of them are durable. */
@@ -103,13 +102,13 @@ public final class Backups {
                 }
             });
             var request = new BackupCalls.PublishRestored(backup, head.commit());
-            return node.router().callCoordinator(request, Router.PATIENCE_MILLIS);
+            return node.router().callCoordinator(request);
         });
     }
 
     private long load(long backup, int partition, @Nullable Page page) {
         if (!node.view().changed().await(() -> node.view().progress().comesFrom(backup), Router.RESEND_MILLIS / 2)) {
-            var progress = node.router().callCoordinator(new CoordinatorCalls.ReadProgress(), Router.PATIENCE_MILLIS);
+            var progress = node.router().callCoordinator(new CoordinatorCalls.ReadProgress());
             if (!progress.comesFrom(backup)) {
                 throw EngineException.cannotRestore("No restore of this backup has begun");
             }

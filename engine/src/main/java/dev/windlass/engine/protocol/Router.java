@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** Gets a request to the coordinator or to a partition's owner, whoever that is or becomes in the next few seconds. */
 public final class Router {
     /** Long enough to ride out a node's death, and short enough that a client soon tries another node. */
-    public static final long PATIENCE_MILLIS = 6_000;
+    private static final long PATIENCE_MILLIS = 6_000;
 
     /** How long one try waits before it is taken to be lost. */
     public static final long RESEND_MILLIS = 3_000;
@@ -25,6 +25,10 @@ public final class Router {
         this.fibers = fibers;
         this.rpc = rpc;
         this.view = view;
+    }
+
+    public <R extends Record, Q extends Record & Request<R>> R callCoordinator(Q request) {
+        return callCoordinator(request, PATIENCE_MILLIS);
     }
 
     public <R extends Record, Q extends Record & Request<R>> R callCoordinator(Q request, long patienceMillis) {

@@ -14,7 +14,6 @@ import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.state.CarriedState;
-import dev.windlass.engine.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,9 @@ public final class Reads {
 
     /** Asks the coordinator, because this node's own knowledge may be behind what another has already shown. */
     public long latestWindow() {
-        return askCoordinator(new CoordinatorCalls.ReadProgress()).published();
+        return node.router()
+                .callCoordinator(new CoordinatorCalls.ReadProgress())
+                .published();
     }
 
     public WindowSummary summary(long window, long waitMillis) {
@@ -50,7 +51,8 @@ public final class Reads {
     }
 
     public Optional<WindowSummary> nextWithInput(long afterWindow) {
-        return Optional.ofNullable(askCoordinator(new CoordinatorCalls.ReadNextWithInput(afterWindow))
+        return Optional.ofNullable(node.router()
+                        .callCoordinator(new CoordinatorCalls.ReadNextWithInput(afterWindow))
                         .commit())
                 .map(commit -> summarize(commit.last(), commit));
     }
@@ -178,7 +180,7 @@ public final class Reads {
         return view.commitOf(window)
                 .filter(commit -> view.isInContact()
                         && window > commit.last() - node.settings().keptWindows())
-                .orElseGet(() -> askCoordinator(new CoordinatorCalls.ReadCommit(window)));
+                .orElseGet(() -> node.router().callCoordinator(new CoordinatorCalls.ReadCommit(window)));
     }
 
     private WindowSummary summarize(long window, Commit commit) {
@@ -196,9 +198,5 @@ public final class Reads {
                 dueAt,
                 commit.closedAt(),
                 commit.publishedAt());
-    }
-
-    private <R extends Record, Q extends Record & Request<R>> R askCoordinator(Q request) {
-        return node.router().callCoordinator(request, Router.PATIENCE_MILLIS);
     }
 }

@@ -7,7 +7,6 @@ import dev.windlass.engine.loop.WindowLoop;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
-import dev.windlass.engine.protocol.Router;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -77,7 +76,7 @@ final class Cutter {
     void afterBarrier(Tally total) {
         if (unrecorded != null && plan.owners()[0] == node.id()) {
             var request = new CoordinatorCalls.RecordCut(unrecorded);
-            node.fibers().retry(() -> node.router().callCoordinator(request, Router.PATIENCE_MILLIS), _ -> {});
+            node.fibers().retry(() -> node.router().callCoordinator(request), _ -> {});
         }
         unrecorded = null;
         if (total.cutWanted() && loop.canCut()) {

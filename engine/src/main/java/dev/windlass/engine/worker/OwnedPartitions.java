@@ -1,0 +1,134 @@
+package dev.windlass.engine.worker;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.ingest.Admission;
+import dev.windlass.engine.ingest.InputLog;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.WindowCount;
+import dev.windlass.engine.read.QueryQueue;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The partitions that this process owns under the last plan that it has adopted. */
+final class OwnedPartitions {
+    private final NodeContext node;
+    private final Map<Integer, Partition> partitions = new TreeMap<>();
+    private final Admission admission;
+    private final Partition.Shared shared;
+    private final Signal changed;
+    private long adoptedEpoch;
+
+    /** {@code onChange} is told when what the node has to report may have changed, and must raise {@code changed}. */
+    OwnedPartitions(NodeContext node, Signal changed, Runnable onChange) {
+        this.node = node;
+        this.changed = changed;
+        this.admission = new Admission(node, this::inputLogs);
+        this.shared = new Partition.Shared(
+                admission,
+                new Permits(node.fibers(), node.platform().scheduler().cores() + 1),
+                new Permits(node.fibers(), node.platform().scheduler().cores()),
+                new Permits(node.fibers(), 1),
+                onChange);
+    }
+
+    /** Closes the partitions that a plan takes away, and begins to restore those that it adds. */
+    void adopt(Plan plan, boolean member) {
+        adoptedEpoch = plan.epoch();
+        for (int number = 0; number < plan.owners().length; number++) {
+            boolean owned = member && plan.owners()[number] == node.id();
+            Partition held = partitions.get(number);
+            if (held != null && (!owned || held.ownedSince() != plan.ownedSince()[number])) {
+                held.close();
+                partitions.remove(number);
+            }
+            if (owned) {
+                partitions.computeIfAbsent(number, added -> new Partition(node, shared, plan, added));
+            }
+        }
+    }
+
+    long epoch() {
+        return adoptedEpoch;
+    }
+
+    List<Partition> all() {
+        return List.copyOf(partitions.values());
+    }
+
+    Admission admission() {
+        return admission;
+    }
+
+    void dropPublished() {
+        partitions.values().forEach(Partition::dropPublished);
+    }
+
+    Optional<QueryQueue> queriesOf(int partition, long epoch) {
+        return Optional.ofNullable(partitions.get(partition))
+                .filter(_ -> adoptedEpoch >= epoch)
+                .flatMap(Partition::state)
+                .map(StateLog::queries);
+    }
+
+    /** An owner in that epoch or a later one holds exactly what was committed, up to any window published by then. */
+    void requireEpoch(long epoch) {
+        if (adoptedEpoch < epoch) {
+            throw EngineException.unavailable("Node " + node.id() + " has not heard of the latest plan");
+        }
+    }
+
+    /** Returns one side of a partition, after a short wait for it to be restored. */
+    <T> T restored(int number, Function<Partition, Optional<T>> side) {
+        Supplier<Optional<T>> current =
+                () -> Optional.ofNullable(partitions.get(number)).flatMap(side);
+        changed.await(() -> !partitions.containsKey(number) || current.get().isPresent(), Router.RESEND_MILLIS / 2);
+        return current.get()
+                .orElseThrow(() -> EngineException.unavailable("Partition " + number + " is being moved or restored"));
+    }
+
+    /** Returns why some partition cannot use its journals, or nothing. */
+    String trouble() {
+        return partitions.values().stream()
+                .map(Partition::trouble)
+                .filter(trouble -> !trouble.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    Report.Input reportInput() {
+        List<InputLog> logs = inputLogs();
+        long firstOpen = node.view().progress().firstOpen();
+        long sealedBelow = logs.size() < partitions.size()
+                ? 0
+                : logs.stream().mapToLong(InputLog::sealedBelow).reduce(firstOpen, Math::min);
+        return new Report.Input(
+                partitions.values().stream().allMatch(Partition::isAccepting),
+                admission.isPushingBack(),
+                admission.arriving(),
+                sealedBelow,
+                WindowCount.merge(logs.stream()
+                        .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
+                        .toList()),
+                new WindowCount(
+                        firstOpen,
+                        logs.stream()
+                                .mapToLong(log -> log.backlog().records(firstOpen))
+                                .sum()),
+                admission.backlogBytes());
+    }
+
+    private List<InputLog> inputLogs() {
+        return partitions.values().stream()
+                .flatMap(partition -> partition.input().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,97 @@
+package dev.windlass.engine.worker;
+
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Verdict;
+import dev.windlass.engine.backup.BackupCalls;
+import dev.windlass.engine.backup.Page;
+import dev.windlass.engine.backup.Pager;
+import dev.windlass.engine.ingest.InputLog;
+import dev.windlass.engine.ingest.ReadInput;
+import dev.windlass.engine.ingest.Submit;
+import dev.windlass.engine.protocol.ClusterView;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Origin;
+import dev.windlass.engine.read.Ask;
+import dev.windlass.engine.read.PartitionRows;
+import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.state.CarriedState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Answers the requests that go to a partition's owner. */
+final class OwnerDesk {
+    private final NodeContext node;
+    private final ClusterView view;
+    private final OwnedPartitions partitions;
+    private final BooleanSupplier attemptIsReady;
+
+    private OwnerDesk(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
+        this.node = node;
+        this.view = node.view();
+        this.partitions = partitions;
+        this.attemptIsReady = attemptIsReady;
+    }
+
+    static void open(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
+        OwnerDesk desk = new OwnerDesk(node, partitions, attemptIsReady);
+        node.rpc().serve(Submit.class, desk::submit);
+        node.rpc().serve(ReadInput.class, desk::readInput);
+        node.rpc().serve(Ask.class, desk::answer);
+        node.rpc().serve(BackupCalls.ReadPage.class, desk::readPage);
+        node.rpc().serve(BackupCalls.LoadPage.class, desk::loadPage);
+    }
+
+    private Verdict submit(Submit request) {
+        InputLog log = partitions.restored(request.partition(), Partition::input);
+        if (!view.isInContact()) {
+            throw EngineException.unavailable("Node " + node.id() + " is not in contact with a coordinator");
+        }
+        if (view.progress().isRestoring()) {
+            throw EngineException.unavailable("The cluster is being restored from a backup");
+        }
+        return log.submit(request.submission());
+    }
+
+    private ReadInput.Page readInput(ReadInput request) {
+        partitions.requireEpoch(request.epoch());
+        Origin origin = view.progress().origin();
+        if (origin != null && request.window() <= origin.window()) {
+            throw EngineException.noLongerKept(request.window());
+        }
+        return partitions.restored(request.partition(), Partition::input).read(request);
+    }
+
+    private Page readPage(BackupCalls.ReadPage request) {
+        partitions.requireEpoch(request.epoch());
+        CarriedState state =
+                partitions.restored(request.partition(), Partition::state).state();
+        return node.fibers().compute(() -> Pager.read(node, state, request.window(), request.position()));
+    }
+
+    /** Waits for the attempt to be ready, because one that began before the restore first rolls everything back. */
+    private BackupCalls.Wanted loadPage(BackupCalls.LoadPage request) {
+        Loader loader =
+                partitions.restored(request.partition(), Partition::state).loader();
+        Origin origin = view.progress().origin();
+        if (origin == null || !view.progress().comesFrom(request.backup()) || !attemptIsReady.getAsBoolean()) {
+            throw EngineException.unavailable("Node " + node.id() + " is not ready for the restore yet");
+        }
+        return new BackupCalls.Wanted(loader.load(origin.window(), request.page()));
+    }
+
+    private Ask.Answers answer(Ask ask) {
+        partitions.requireEpoch(ask.epoch());
+        Query query = node.catalog().queries().get(ask.query());
+        List<CompletableFuture<Rows>> answers = new ArrayList<>();
+        for (PartitionRows request : ask.requests()) {
+            QueryQueue queue =
+                    partitions.restored(request.partition(), Partition::state).queries();
+            answers.add(queue.answer(query, request.rows(), ask.window()));
+        }
+        return new Ask.Answers(node.fibers().awaitAll(answers));
+    }
+}
