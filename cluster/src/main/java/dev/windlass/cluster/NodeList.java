@@ -72,12 +72,10 @@ public record NodeList(long cluster, int version, int voterChanges, List<Entry> 
 
     /** Returns the addresses by id as they will be once the newcomers are in. */
     public List<NodeAddress> addressesAfterStep() {
-        NodeAddress[] addresses = addresses()
-                .toArray(
-                        new NodeAddress
-                                [step.newcomers().stream()
-                                        .mapToInt(newcomer -> newcomer.id() + 1)
-                                        .reduce(size(), Math::max)]);
+        int sizeAfter = step.newcomers().stream()
+                .mapToInt(newcomer -> newcomer.id() + 1)
+                .reduce(size(), Math::max);
+        NodeAddress[] addresses = addresses().toArray(new NodeAddress[sizeAfter]);
         step.newcomers().forEach(newcomer -> addresses[newcomer.id()] = newcomer.address());
         return List.of(addresses);
     }

@@ -107,7 +107,7 @@ final class BookieSupervisor implements AutoCloseable {
     private void check(Run current) {
         try {
             current.bookie().requireHealthy();
-            current.bookie().collectGarbage(peers.spaced(COLLECTION_INTERVAL));
+            current.bookie().collectGarbage(peers.config().spaced(COLLECTION_INTERVAL));
             if (current.repairer().isComplete()) {
                 directory.discardDamagedStore();
             }

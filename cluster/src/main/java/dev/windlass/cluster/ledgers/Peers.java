@@ -67,10 +67,6 @@ final class Peers {
         return Math.min(COPIES, config.known().list().size());
     }
 
-    Duration spaced(Duration inSmallCluster) {
-        return config.spaced(inSmallCluster);
-    }
-
     synchronized void avoid(Set<Integer> nodes) {
         avoidedSinceNanos.keySet().retainAll(nodes);
         for (int node : nodes) {

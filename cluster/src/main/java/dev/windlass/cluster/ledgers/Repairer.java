@@ -57,8 +57,8 @@ final class Repairer implements AutoCloseable {
 
     Repairer(Peers peers, Catalog catalog, LedgerClient client, Set<Long> heldAtStart) {
         this.self = peers.self();
-        pollInterval = peers.spaced(POLL_INTERVAL);
-        scrubInterval = peers.spaced(SCRUB_INTERVAL);
+        pollInterval = peers.config().spaced(POLL_INTERVAL);
+        scrubInterval = peers.config().spaced(SCRUB_INTERVAL);
         nextScrubNanos = System.nanoTime() + scrubInterval.toNanos();
         this.catalog = catalog;
         this.client = client;
