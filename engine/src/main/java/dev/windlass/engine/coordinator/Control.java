@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * All that the cluster has decided.
  *
  * @param aliveAt the cluster's time when this was written; it is written again every so often, as a lease
+ * @param calmUntil the cluster's time up to which the open windows have had their grace undisturbed, or 0
  * @param cut the latest that every partition has stored, of a window that is not published
  * @param origin the backup that the cluster starts from, if any
  */
@@ -21,6 +22,7 @@ record Control(
         long term,
         int coordinator,
         long aliveAt,
+        long calmUntil,
         Plan plan,
         Watermark watermark,
         History history,
@@ -42,13 +44,22 @@ record Control(
             Attachment.@Nullable Cut cut) {
         /** Drops the cut, because loops now keep other things in their state and messages. Its window runs again. */
         Control upgrade() {
-            return new Control(term, coordinator, aliveAt, plan, watermark, history, null, Holds.NONE, null);
+            return new Control(term, coordinator, aliveAt, 0, plan, watermark, history, null, Holds.NONE, null);
         }
     }
 
     static Control initial(Shape shape, ClockMode clock) {
         return new Control(
-                0, -1, 0, Plan.none(shape), new Watermark(clock, 0, List.of()), History.EMPTY, null, Holds.NONE, null);
+                0,
+                -1,
+                0,
+                0,
+                Plan.none(shape),
+                new Watermark(clock, 0, List.of()),
+                History.EMPTY,
+                null,
+                Holds.NONE,
+                null);
     }
 
     long published() {
@@ -65,33 +76,34 @@ record Control(
     }
 
     Control claimedBy(int node) {
-        return new Control(term + 1, node, aliveAt, plan, watermark, history, cut, holds, origin);
+        return new Control(term + 1, node, aliveAt, calmUntil, plan, watermark, history, cut, holds, origin);
     }
 
     /** Holds age by at most a lease, so that neither an outage nor a jump of the clock uses them up. */
-    Control withAliveAt(long time) {
+    Control withAliveAt(long time, long nextCalmUntil) {
         Holds older = holds.olderBy(Math.clamp(time - aliveAt, 0, Coordinator.LEASE_MILLIS));
-        return new Control(term, coordinator, time, plan, watermark, history, cut, older, origin);
+        return new Control(term, coordinator, time, nextCalmUntil, plan, watermark, history, cut, older, origin);
     }
 
     Control withPlan(Plan next) {
-        return new Control(term, coordinator, aliveAt, next, watermark, history, next.resume(), holds, origin);
+        return new Control(
+                term, coordinator, aliveAt, calmUntil, next, watermark, history, next.resume(), holds, origin);
     }
 
     Control withWatermark(Watermark next) {
-        return new Control(term, coordinator, aliveAt, plan, next, history, cut, holds, origin);
+        return new Control(term, coordinator, aliveAt, calmUntil, plan, next, history, cut, holds, origin);
     }
 
     Control withCut(Attachment.Cut next) {
-        return new Control(term, coordinator, aliveAt, plan, watermark, history, next, holds, origin);
+        return new Control(term, coordinator, aliveAt, calmUntil, plan, watermark, history, next, holds, origin);
     }
 
     Control withHolds(Holds next) {
-        return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, next, origin);
+        return new Control(term, coordinator, aliveAt, calmUntil, plan, watermark, history, cut, next, origin);
     }
 
     Control withOrigin(@Nullable Origin next) {
-        return new Control(term, coordinator, aliveAt, plan, watermark, history, cut, holds, next);
+        return new Control(term, coordinator, aliveAt, calmUntil, plan, watermark, history, cut, holds, next);
     }
 
     Control withHistory(History next) {
@@ -100,6 +112,7 @@ record Control(
                 term,
                 coordinator,
                 aliveAt,
+                calmUntil,
                 plan,
                 watermark.afterPublishing(next.published()),
                 next,

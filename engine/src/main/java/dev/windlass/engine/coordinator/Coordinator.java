@@ -277,7 +277,7 @@ final class Coordinator {
 
     private void write(Control next) {
         long start = fibers.now();
-        cell.update(_ -> next.withAliveAt(clusterTime()));
+        cell.update(_ -> next.withAliveAt(clusterTime(), wallCloser.calmUntil(next, clusterTime())));
         wroteAt = start;
         decided.raise();
     }

@@ -1,8 +1,10 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Cell;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final long WATCH_MILLIS = 200;
+    private static final long GREETING_MILLIS = 100;
+    private static final long GREETINGS_APART_MILLIS = 20_000;
     private static final long TAKEOVER_MILLIS = Coordinator.LEASE_MILLIS + 300;
 
     /** After an outage of the metadata store, the coordinator gets this many looks' time to write again. */
@@ -51,6 +55,7 @@ public final class Election {
                                 .ifPresent(current -> current.hear(sender, report)));
         if (node.id() < node.lineup().voters()) {
             node.fibers().spawn(election::run);
+            node.fibers().spawn(election::keepAcquainted);
         }
     }
 
@@ -84,6 +89,20 @@ public final class Election {
             }
             coordinator = null;
             fibers.sleep(TAKEOVER_MILLIS);
+        }
+    }
+
+    /** Connecting to hundreds of nodes takes seconds, so the voters of a large cluster do that before they are needed. */
+    private void keepAcquainted() {
+        while (true) {
+            Lineup lineup = node.lineup();
+            if (lineup.count() >= Tuning.SPARE_VOTERS_FROM_NODES) {
+                lineup.nodes().forEach(other -> {
+                    fibers.sleep(GREETING_MILLIS);
+                    node.rpc().greet(other);
+                });
+            }
+            fibers.sleep(GREETINGS_APART_MILLIS);
         }
     }
 

@@ -40,6 +40,7 @@ final class WallCloser {
     private final long tookOverAt;
     private long predecessorAliveAt;
     private long lastLookAt;
+    private long lastSignOfLife;
     private long retriedBy;
     private long heldMillis;
     private boolean catchingUp;
@@ -81,10 +82,9 @@ final class WallCloser {
         long now = fibers.now();
         long firstOpen = control.watermark().firstOpen();
         if (!started) {
-            // What the previous coordinator knew of outages is lost, so no open window is taken to have had its grace.
             started = true;
             predecessorAliveAt = now - Math.max(0, clusterTime - control.aliveAt());
-            noteOutage(now - Math.max(0, clusterTime - Math.min(control.aliveAt(), settings.startOf(firstOpen + 1))));
+            noteOutage(now - Math.max(0, clusterTime - control.calmUntil()));
         }
         long due = dueBelow(control, clusterTime);
         long elapsed = now - lastLookAt;
@@ -109,10 +109,25 @@ final class WallCloser {
         return firstOpen;
     }
 
+    /**
+     * Returns what a successor needs so as not to start the grace afresh: the time up to which ingest is known to have been
+     * up, if nothing has disturbed it since the first open window's end. Otherwise it is 0, as if ingest had never been up.
+     */
+    long calmUntil(Control control, long clusterTime) {
+        long now = fibers.now();
+        long endedMillisAgo =
+                Math.max(0, clusterTime - settings.startOf(control.watermark().firstOpen() + 1));
+        boolean calm = started
+                && now >= retriedBy
+                && silentNodes.stuckSince(now) == now
+                && outages.upSince(now, endedMillisAgo) == now - endedMillisAgo;
+        return calm ? clusterTime - (now - lastSignOfLife) : 0;
+    }
+
     /** Looks for outages, and tells whether ingest is up. */
     private boolean observe(Plan plan) {
         long now = fibers.now();
-        long lastSignOfLife = plan.members().stream()
+        lastSignOfLife = plan.members().stream()
                 .mapToLong(member -> roster.heardAt(member.node()))
                 .reduce(lastLookAt, Math::min);
         lastLookAt = now;

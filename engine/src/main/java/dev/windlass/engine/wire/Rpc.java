@@ -123,6 +123,11 @@ public final class Rpc {
         }
     }
 
+    /** Has the connections to and from a node made, if they are not there yet. */
+    public void greet(int node) {
+        tell(node, new Reachability.Ping());
+    }
+
     /** Returns the nodes that this one has needed, and has been unable to reach for some seconds. */
     public int[] unreachableNodes() {
         return reachability.unreachableNodes();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,6 +50,25 @@ class FailoverTest {
     @MethodSource("seeds")
     void noRecordIsLateThoughItsClientRunsIntoThePausedNodeAgain(int seed) {
         failInEveryWindow(new Scenario(seed), 5, false, 1, true);
+    }
+
+    @Test
+    void aNewCoordinatorDoesNotStartTheGraceAfresh() {
+        Scenario s = new Scenario(1);
+        s.clock = ClockMode.WALL;
+        s.windowMillis = 60_000;
+        s.grace = Duration.ofSeconds(30);
+        s.run(() -> {
+            EngineSettings settings = s.cluster.settings();
+            long window = settings.windowOf(s.clients.watermark().now()) + 1;
+            s.world.sleep(settings.startOf(window + 1)
+                    + 29_000
+                    - s.clients.watermark().now());
+            s.crash(s.cluster.process(s.clients.status().coordinator()), 60_000);
+            measureLag(s, window);
+        });
+
+        assertThat(worstLagMillis).isBetween(2_000L, LIMIT_MILLIS);
     }
 
     static IntStream seeds() {
