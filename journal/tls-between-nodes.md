@@ -52,6 +52,31 @@ and 1.2 to 2.6 s/GB up to 256 MB. Handshakes warm slowly too: 134 ms for the fir
 
 `check local mixed --secure`, 12 faults in three minutes, found no violation.
 
+## BookKeeper's client sent entries in plain text
+
+Fault runs logged `NullPointerException`s from `PerChannelBookieClient`, and one had a long wait after a kill of all nodes. The guess
+was that calls queued behind a handshake were never failed. Its source showed something else. It has one state for all its connections to a
+bookie. A dropped connection's late close resets that state, so two attempts can overlap, and the second takes the first's
+`START_TLS` for a finished handshake. It sets `CONNECTED`, throws, and later calls go out unencrypted.
+
+`BookieTlsTest` drops the connection to a stalled bookie 200 times while calls keep coming. Every call did fail, so the guess was wrong.
+But 81 connections carried entries in plain text, and 15 when the bookie stalled only after agreeing to TLS.
+
+TLS from the first byte would have changed the bookie too, whose pipeline we cannot reach. So the client is now told nothing of TLS, and
+runs on an I/O thread that puts `TlsUpgrade` on each connection. That has the state of one connection only. The test finds no plain text and no exception.
+
+It did not make recovery faster. `check local brief --rate 10000`, five nodes and the checker on eight cores, where the worst figures follow the kill of all nodes:
+
+| | Worst verdict | Worst lag |
+|---|---|---|
+| Plain, seeds 1 and 2 | 16 s, 17 s | 21 s, 23 s |
+| Secured, seeds 1 and 2 | 26 s, 29 s | 32 s, 35 s |
+| Secured with `TlsUpgrade`, seed 1 | 29 s | 34 s |
+
+Builds shared those cores during the first two rows. No secured run there logged BookKeeper's exceptions. The 10 s are spread over the start: with seed 1
+the voters had a leader after 11.6 s against 4.8 s, and the first epoch began 8.9 s later against 6.6 s. That looks like the cold
+cryptography above, in five JVMs at once. It was not profiled.
+
 ## Open
 
 Nothing was run on more than five nodes. After an election every node opens its sessions again, and tries another voter

@@ -2,14 +2,21 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeTls;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Objects;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
 import org.apache.bookkeeper.auth.AuthToken;
 import org.apache.bookkeeper.auth.BookieAuthProvider;
 import org.apache.bookkeeper.client.BKException.Code;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
-import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieConnectionPeer;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
@@ -20,27 +27,38 @@ final class BookieTls {
     /** As long as a read or an append may take, since those wait behind the handshake. */
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 5;
 
+    /** A paused bookie's connection may be too full to take TLS's last message, and its writers wait for the close. */
+    private static final int GOODBYE_TIMEOUT_MILLIS = 50;
+
     private BookieTls() {}
 
     static void applyTo(ServerConfiguration settings, NodeTls tls) {
-        useHandlers(settings, tls);
+        settings.setTLSProviderFactoryClass(Handlers.class.getName());
+        settings.setProperty(NodeTls.class.getName(), tls);
         settings.setBookieAuthProviderFactoryClass(CertificatesOnly.class.getName());
     }
 
-    static void applyTo(ClientConfiguration settings, NodeTls tls) {
-        useHandlers(settings, tls);
-        settings.setStartTLSTimeout(HANDSHAKE_TIMEOUT_SECONDS);
+    /** Returns an I/O thread for BookKeeper's client, which upgrades each connection that is made on it. */
+    static EventLoopGroup clientThread(NodeTls tls) {
+        ThreadFactory threads = new DefaultThreadFactory("bookkeeper-tls", /* daemon= */ true);
+        return new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()) {
+            @Override
+            public ChannelFuture register(Channel connection) {
+                connection.pipeline().addFirst(new TlsUpgrade(() -> limited(new SslHandler(tls.connectingEngine()))));
+                return super.register(connection);
+            }
+        };
     }
 
-    private static void useHandlers(AbstractConfiguration<?> settings, NodeTls tls) {
-        settings.setTLSProviderFactoryClass(Handlers.class.getName());
-        settings.setProperty(NodeTls.class.getName(), tls);
+    private static SslHandler limited(SslHandler handler) {
+        handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_TIMEOUT_MILLIS);
+        return handler;
     }
 
-    /** Shares the node's one context. BookKeeper's own factory reads the keys again for each bookie that it calls. */
+    /** Shares the node's one context, where BookKeeper's own factory would read the keys again. */
     public static final class Handlers implements SecurityHandlerFactory {
         private @Nullable NodeTls tls;
-        private boolean connecting;
 
         @Override
         public String getHandlerName() {
@@ -51,18 +69,12 @@ final class BookieTls {
         @SuppressWarnings("rawtypes") // As in the interface.
         public void init(NodeType type, AbstractConfiguration settings, ByteBufAllocator allocator) {
             tls = (NodeTls) settings.getProperty(NodeTls.class.getName());
-            connecting = type == NodeType.Client;
         }
 
         @Override
         public SslHandler newTLSHandler() {
-            NodeTls node = Objects.requireNonNull(tls);
             // A bookie agrees to start TLS in one last plain message.
-            SslHandler handler = connecting
-                    ? new SslHandler(node.connectingEngine())
-                    : new SslHandler(node.acceptingEngine(), /* startTls= */ true);
-            handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_SECONDS * 1_000L);
-            return handler;
+            return limited(new SslHandler(Objects.requireNonNull(tls).acceptingEngine(), /* startTls= */ true));
         }
     }
 

@@ -15,7 +15,6 @@ final class ClientSettings {
         settings.setEnsemblePlacementPolicy(Placement.class);
         settings.setProperty(Peers.class.getName(), peers);
         settings.setProperty(Catalog.class.getName(), catalog);
-        peers.config().tls().ifPresent(tls -> BookieTls.applyTo(settings, tls));
 
         settings.setNumIOThreads(1);
         settings.setNumWorkerThreads(1);

@@ -2,13 +2,16 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.ledgers.Entries.Entry;
+import io.netty.channel.EventLoopGroup;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
@@ -34,6 +37,7 @@ final class LedgerClient implements AutoCloseable {
 
     private final Peers peers;
     private final Catalog catalog;
+    private final Optional<EventLoopGroup> tlsThread;
     private final BookKeeper bookKeeper;
     private final BookieClientImpl bookies;
     private final Map<?, ?> poolsByBookie;
@@ -42,8 +46,11 @@ final class LedgerClient implements AutoCloseable {
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
         this.peers = peers;
         this.catalog = catalog;
+        BookKeeper.Builder builder = BookKeeper.forConfig(ClientSettings.of(peers, catalog));
+        tlsThread = peers.config().tls().map(BookieTls::clientThread);
+        tlsThread.ifPresent(builder::eventLoopGroup);
         try {
-            bookKeeper = new BookKeeper(ClientSettings.of(peers, catalog));
+            bookKeeper = builder.build();
         } catch (BKException e) {
             throw new IOException("Cannot start the ledger client", e);
         }
@@ -120,7 +127,7 @@ final class LedgerClient implements AutoCloseable {
     }
 
     /** Stores an entry on one bookie, even if the ledger is sealed. */
-    private CompletableFuture<Void> store(int node, long ledgerId, Entry entry) {
+    CompletableFuture<Void> store(int node, long ledgerId, Entry entry) {
         CompletableFuture<Void> stored = new CompletableFuture<>();
         ReferenceCounted request = Entries.addRequest(ledgerId, entry, BookieProtocol.FLAG_RECOVERY_ADD);
         try {
@@ -155,6 +162,10 @@ final class LedgerClient implements AutoCloseable {
             throw new IllegalStateException("Cannot close the ledger client", e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        } finally {
+            tlsThread.ifPresent(thread -> {
+                var _ = thread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+            });
         }
     }
 
@@ -212,7 +223,7 @@ final class LedgerClient implements AutoCloseable {
     }
 
     /** Fails every request that waits for a bookie, so that their writers move to another. */
-    private void disconnect(int node) {
+    void disconnect(int node) {
         PerChannelBookieClientPool connection = bookies.lookupClient(Peers.bookieOf(node));
         if (connection != null) {
             connection.disconnect(false);
