@@ -31,4 +31,8 @@ records apart were such a pair. The partition jumped to the present, which made 
 
 Counting late links mends that, but not two fast links that really are neighbours, which that run had about ten times. So a link
 also counts only up to its record's timestamp. Denied and future links are still passed over, since nothing has vouched for their
-times. The price is that a producer with timestamps far in the past holds windows up.
+times. The price is that a producer with timestamps in the past holds windows up.
+
+A backfill pays nothing: its timestamps are its links' times or later. But with timestamps of 0, or in seconds, the manual clock
+would never have moved again, and such topics had worked. So a timestamp more than a day before its link is ignored. A live link
+from a clock that is a day fast is normally refused as `future`, and then does not count either.

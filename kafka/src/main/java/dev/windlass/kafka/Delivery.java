@@ -6,6 +6,7 @@ import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) {
     private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
     private static final int KEY_REUSED = 422;
+
+    /** A timestamp further before its link, such as 0 or one in seconds, does not tell when the record was written. */
+    private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
 
     /** What a batch came to. {@code shownTimes} are those that tell how far its partition has come, in order. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -60,9 +64,9 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
 
     /** A link from after its record was written comes from a fast clock, and says nothing of the records behind it. */
     private static long timeShownBy(Link link, ConsumerRecord<?, ?> origin) {
-        return origin.timestamp() == ConsumerRecord.NO_TIMESTAMP
-                ? link.time()
-                : Math.min(link.time(), origin.timestamp());
+        long written = origin.timestamp();
+        boolean isKnown = written != ConsumerRecord.NO_TIMESTAMP && link.time() - MAX_CLOCK_LEAD_MILLIS <= written;
+        return isKnown ? Math.min(link.time(), written) : link.time();
     }
 
     private record Invalid(ConsumerRecord<byte[], byte[]> record, String detail) {}

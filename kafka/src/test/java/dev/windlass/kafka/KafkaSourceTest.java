@@ -276,6 +276,18 @@ class KafkaSourceTest {
     }
 
     @Test
+    void timestampsInSecondsDoNotKeepWindowsOpen() throws Exception {
+        long seconds = Duration.ofDays(2).toSeconds();
+        for (int id = 0; id < 3; id++) {
+            producer.send(new ProducerRecord<>(topic, 0, seconds, null, link(id, seconds * 1_000)))
+                    .get();
+        }
+        start(Duration.ZERO, NEVER);
+
+        assertThatWindowsCloseUpTo(seconds, 3);
+    }
+
+    @Test
     void aMissingTopicIsNamed() {
         topic = "mistyped";
         try (WindlassClient client = new WindlassClient(cluster.url())) {
