@@ -51,11 +51,14 @@ class ResizeIT {
             restart(kill(0));
             awaitSettled(load);
             assertThat(load.client().status().nodes()).hasSize(8);
-            assertThat(cluster.get(1, "/v1/status")
-                            .json()
-                            .at("/nodes/7/partitions")
-                            .asInt())
-                    .isEqualTo(5);
+            // Partitions move a few at a time, and go on moving once the step has settled.
+            await(
+                    "an even share for node 7",
+                    () -> cluster.get(1, "/v1/status")
+                                    .json()
+                                    .at("/nodes/7/partitions")
+                                    .asInt()
+                            == 5);
             // Its state and input now go to ledgers that may have all their copies on the new nodes.
             load.awaitProgress();
 
