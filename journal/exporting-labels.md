@@ -52,4 +52,20 @@ of a window's length before the close.
 
 Three runs of `bench reads` then gave 4.0, 4.1 and 3.8 million rows a second by HTTP, 3.9, 4.1 and 4.1 through the Java client, and 5.5,
 5.5 and 4.3 through the command line. Their heaps were pre-touched and the machine was busier, so that is no clean comparison. The target
-of 5 million is missed. How much an export adds to publish lag has not been measured.
+of 5 million is missed.
+
+## On a quiet machine
+
+The three runs of [read-latency.md](read-latency.md), under ingest, with every row checked:
+
+| In the order run | Rows | Million rows a second |
+|---|---|---|
+| HTTP | 107 million | 3.3, 3.5, 3.4 |
+| Java client | 120 million | 4.7, 4.5, 4.6 |
+| command line | 134 to 136 million | 6.1, 6.9, 6.6 |
+
+We had blamed the busy machine, and were wrong: the first two still miss the target. All three call the same endpoint, so the nodes can
+give more than 5 million. Two explanations are open. The slowest export is also the nodes' first, and the command line receives and parses in
+two processes where the others use one. Running them in another order would tell these apart.
+
+The windows that we sampled during exports were published at most 40 ms after they were due.

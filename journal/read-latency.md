@@ -1,6 +1,6 @@
 # How long a read takes
 
-All times are from eight cores of a shared 32-core virtual machine, whose other cores were busy.
+Until the last section, all times are from eight cores of a shared 32-core virtual machine, whose other cores were busy.
 
 ## One account's lookup
 
@@ -52,5 +52,38 @@ Three runs of `bench reads --preload 100000000` with 4 GiB pre-touched heaps, at
 
 A flight recording of one node shows a cause of the tail. A query waits for a partition's monitor, which a step holds, for 20 to 116 ms.
 It waits on one of the node's four compute threads, and three were seen waiting at once, which leaves little for queries to free partitions.
-Collector pauses were 14 ms at the median. The next things to try are a queue of queries for each partition, which holds no thread, and steps
-that let readers in.
+Collector pauses were 14 ms at the median.
+
+## A queue of queries for each partition
+
+| Option | Outcome |
+|---|---|
+| A queue for each partition, served by one thread at a time from a pool apart from the loops' | Kept. Steps hold at most one partition for each core, and the pool has two threads more. A call asks its partitions side by side, where it used to wait for each in turn. |
+| A queue that holds no thread | Not built. It needs a lock that can be tried, and a waiting thread costs little once it is not the loop's. |
+| Steps that let readers in | Not built. A job's step would have to leave its tables consistent at such points. So a query still waits for the step of its own partition. |
+| Fewer round trips for members and paths | Not built. It is the next thing to try for the giant's members, whose median is more than twice a small ring's. |
+
+Three runs of `windlass bench reads --preload 100000000 --windows 80`, with default heaps, on a 32-core AMD EPYC virtual machine that ran
+nothing else. All answers were exact. The code before the queue was not run there, so we do not know how much of the gain is the queue's
+and how much the quiet machine's.
+
+| p99 in ms, runs 1, 2, 3 | HTTP | Java client | Command line (the worst of 15) |
+|---|---|---|---|
+| members of a ring | 53, 72, 71 | 848, 69, 68 | 789, 970, 776 |
+| members of the giant | 130, 129, 121 | 1,085, 118, 121 | |
+| top by size | 52, 61, 41 | 944, 45, 53 | 824, 1,008, 800 |
+| top by growth | 47, 48, 57 | 1,018, 48, 50 | 834, 896, 883 |
+| a path in a ring | 71, 63, 77 | 1,010, 90, 65 | 834, 878, 793 |
+| a path across the giant | 187, 203, 198 | 1,110, 207, 197 | 819, 963, 804 |
+
+- Medians by HTTP and the Java client were 7 to 14 ms, and 16 to 32 ms in the giant.
+- In run 1 every kind of read through the Java client had a worst time of 1.2 to 1.5 s, with the usual medians, which looks like one stall.
+  We did not find its cause. That run's processors waited 18 s in all for their host, against 3 s in the others, which proves nothing.
+- The first 180 reads by HTTP, of code not yet compiled, are apart: the worst of each kind was 222 to 377 ms, and 549 to 834 ms across the giant.
+- We polled the latest window every 3 s, from the preload on. After the first six in each run, publish lag was 6 to 40 ms, through reads
+  and exports. Those six had up to 367 ms, except for the very first in two runs, with 2.2 and 3.0 s. We did not record which of them were the preload's.
+
+## A backup that hung its node
+
+The faster lookup made `Reads.open` enter the fibers itself, and a backup already called it from a fiber. That fiber then blocked while it
+had the turn, and the node answered nothing more. The outside checker found it. Now every such wait first checks its caller, and throws.
