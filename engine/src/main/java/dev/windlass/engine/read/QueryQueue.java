@@ -2,11 +2,11 @@ package dev.windlass.engine.read;
 
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.platform.Scheduler;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * One partition's queries, which are answered in order. However many of them wait for a loop's step to leave the
@@ -14,19 +14,22 @@ import java.util.concurrent.Executor;
  */
 public final class QueryQueue {
     private final CarriedState state;
-    private final Executor threads;
+    private final Scheduler scheduler;
 
     /** The first has been handed to a thread. */
     private final Queue<Runnable> unanswered = new ArrayDeque<>();
 
-    public QueryQueue(CarriedState state, Executor threads) {
+    public QueryQueue(CarriedState state, Scheduler scheduler) {
         this.state = state;
-        this.threads = threads;
+        this.scheduler = scheduler;
     }
 
     /** Returns at once. The future fails with whatever {@link CarriedState#answer} throws. */
     public CompletableFuture<Rows> answer(Query query, Rows request, long window) {
-        return CompletableFuture.supplyAsync(() -> state.answer(query, request, window), this::add);
+        CompletableFuture<Query> itsTurn = new CompletableFuture<>();
+        CompletableFuture<Rows> answer = itsTurn.thenApply(due -> state.answer(due, request, window));
+        add(() -> itsTurn.complete(query));
+        return answer;
     }
 
     private synchronized void add(Runnable query) {
@@ -39,7 +42,7 @@ public final class QueryQueue {
     /** Each query is a task of its own, so that a busy partition takes turns with the others and with the loop. */
     private void startFirst() {
         Runnable first = unanswered.element();
-        threads.execute(() -> {
+        scheduler.computeQuery(() -> {
             first.run();
             moveOn();
         });

@@ -52,7 +52,7 @@ final class StateLog {
         this.node = node;
         this.journal = journal;
         this.state = state;
-        this.queries = new QueryQueue(state, node.platform().scheduler()::computeQuery);
+        this.queries = new QueryQueue(state, node.platform().scheduler());
         this.loader = new Loader(node, this);
     }
 

@@ -68,7 +68,7 @@ class QueryQueueTest {
     }
 
     private QueryQueue queueOf(CarriedState state) {
-        return new QueryQueue(state, scheduler::computeQuery);
+        return new QueryQueue(state, scheduler);
     }
 
     private static CarriedState newState() {
