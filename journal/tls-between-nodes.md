@@ -65,15 +65,16 @@ But 81 connections carried entries in plain text, and 15 when the bookie stalled
 TLS from the first byte would have changed the bookie too, whose pipeline we cannot reach. So the client is now told nothing of TLS, and
 runs on an I/O thread that puts `TlsUpgrade` on each connection. That has the state of one connection only. The test finds no plain text and no exception.
 
-It did not make recovery faster. `check local brief --rate 10000`, five nodes and the checker on eight cores, where the worst figures follow the kill of all nodes:
+A secured cluster still recovers more slowly. `check local brief --rate 10000`, five nodes and the checker on eight cores, where the worst figures follow the kill of all nodes:
 
 | | Worst verdict | Worst lag |
 |---|---|---|
 | Plain, seeds 1 and 2 | 16 s, 17 s | 21 s, 23 s |
 | Secured, seeds 1 and 2 | 26 s, 29 s | 32 s, 35 s |
-| Secured with `TlsUpgrade`, seed 1 | 29 s | 34 s |
+| Secured with `TlsUpgrade`, seeds 1 and 3 | 29 s, 22 s | 34 s, 29 s |
+| Plain, seed 3 | 15 s | 22 s |
 
-Builds shared those cores during the first two rows. No secured run there logged BookKeeper's exceptions. The 10 s are spread over the start: with seed 1
+Builds shared those cores during the first two rows. No secured run there logged BookKeeper's exceptions. The difference is spread over the start: with seed 1
 the voters had a leader after 11.6 s against 4.8 s, and the first epoch began 8.9 s later against 6.6 s. That looks like the cold
 cryptography above, in five JVMs at once. It was not profiled.
 
