@@ -102,3 +102,12 @@ order of windows or in coverage. It is then sent the next windows' links, since 
 
 The first backup after lookups were made faster hung its node for good: the page was read in a fiber, through a method that had just
 become one for other threads.
+
+## Two long runs compared
+
+Release 0.1.0's longest check was 31 minutes on nine machines with TLS, at `e091a3d`: 68 faults, 18.6 million links and 149,325 reads, with a worst
+lag of 38 s. The check of 0.2.0 had fewer faults but changed its nodes, and its worst lag was 109 s, after a power cut on all.
+
+The coordinator's log accounts for it. Nodes were started 21 to 26 s after the cut. A leader came 24 s after the first, and a plan 15 s after that. In the next
+27 s the plan shrank to four of seven nodes, as cold one-core voters were judged slow or unreachable while 600,000 queued links arrived. Those drops probably
+cost more than they saved. We did not find out whether 0.2.0 is slower here, or the machines were.
