@@ -43,7 +43,11 @@ final class JsonLinks {
             case "dst" -> dst = JsonValues.account(name, value);
             case "time" -> time = JsonValues.time(name, value);
             case "kind" -> kind = value.currentToken() == JsonToken.VALUE_NULL ? "" : JsonValues.text(name, value);
-            default -> {}
+            default -> {
+                if (Deletions.isOperation(name) && value.currentToken() == JsonToken.VALUE_STRING) {
+                    Deletions.refuse(value.getString());
+                }
+            }
         }
     }
 

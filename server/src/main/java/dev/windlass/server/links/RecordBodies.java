@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
@@ -65,25 +66,38 @@ public record RecordBodies(InputColumns input) {
             }
             Map<String, Integer> places =
                     input.names().stream().collect(Collectors.toMap(name -> name, header::indexOf));
+            List<Integer> operations = IntStream.range(0, header.size())
+                    .filter(place -> isOperation(header.get(place)))
+                    .boxed()
+                    .toList();
             rows.forEachRemaining(row -> add(batch, () -> {
                 if (row.getFieldCount() != header.size()) {
                     throw new IllegalArgumentException(
                             "Expected " + header.size() + " fields, but found " + row.getFieldCount());
                 }
+                operations.forEach(place -> Deletions.refuse(row.getField(place)));
                 return name -> row.getField(Objects.requireNonNull(places.get(name)));
             }));
         }
     }
 
-    private static Function<String, @Nullable String> jsonValues(String line) {
+    private Function<String, @Nullable String> jsonValues(String line) {
         Map<String, String> values = new HashMap<>();
         byte[] utf8 = line.getBytes(UTF_8);
         Json.readObject(utf8, 0, utf8.length, (name, value) -> {
             if (value.currentToken().isScalarValue() && value.currentToken() != JsonToken.VALUE_NULL) {
                 values.put(name, value.getString());
+                if (isOperation(name)) {
+                    Deletions.refuse(value.getString());
+                }
             }
         });
         return values::get;
+    }
+
+    /** A job that has such a column decides for itself what it means. */
+    private boolean isOperation(String name) {
+        return Deletions.isOperation(name) && !input.names().contains(name);
     }
 
     private void add(Batch batch, Supplier<Function<String, @Nullable String>> record) {

@@ -87,6 +87,11 @@ class EncodingTest {
             JSON_LINES | {"src":1,"dst":2,"time":3}{}                   | More follows
             JSON_LINES | {"src":1,"dst":                                | Malformed
             JSON_LINES | [1,2,3]                                        | object
+            JSON_LINES | {"op":"delete","src":1,"dst":2,"time":3}       | deletion
+            JSON_LINES | {"src":1,"dst":2,"time":3,"op":"DeLeTe"}       | deletion
+            JSON_LINES | {"src":1,"dst":2,"time":3,"op":"d"}            | deletion
+            JSON_LINES | {"Op":"D","src":1,"dst":2,"time":3}            | deletion
+            JSON_LINES | {"op":"d","before":{"src":1,"dst":2}}          | deletion
             """)
     void aBadLinkSpoilsNoOther(Encoding encoding, String bad, String cause) {
         String good =
@@ -99,6 +104,14 @@ class EncodingTest {
             assertThat(invalid.index()).isOne();
             assertThat(invalid.detail()).contains(cause);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"c\"", "\"insert\"", "\"deposit\"", "null", "7", "{\"op\":\"d\"}"})
+    void anOpThatIsNoDeletionIsIgnored(String op) {
+        String line = "{\"op\":" + op + ",\"src\":1,\"dst\":2,\"time\":3}";
+
+        assertThat(linksOf(Encoding.JSON_LINES.decode(line.getBytes(UTF_8)))).containsExactly(link("1", "2", 3, ""));
     }
 
     @Test
