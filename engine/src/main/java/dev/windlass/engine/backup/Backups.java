@@ -56,6 +56,11 @@ public final class Backups {
         return Shape.of(node.settings(), node.catalog().job());
     }
 
+    /** Returns the shape that a backup would have here, where the job may have gained archives. */
+    public Shape shapeOnceRestored(Head head) {
+        return head.shape().withArchivesOf(node.catalog().job());
+    }
+
     /** Returns the first window that this cluster has ever held, as far as this node has heard. */
     public long firstWindow() {
         Origin origin = node.fibers().enter(() -> node.view().progress()).origin();
@@ -73,7 +78,7 @@ public final class Backups {
      * @param backup any number that tells this backup from others
      */
     public void beginRestore(long backup, Head head) {
-        if (!head.shape().equals(shape())) {
+        if (!shapeOnceRestored(head).equals(shape())) {
             throw EngineException.cannotRestore(
                     "The backup has " + head.shape().describe() + ", but this cluster has " + shape().describe());
         }

@@ -85,6 +85,15 @@ record Control(
         return new Control(term, coordinator, time, nextCalmUntil, plan, watermark, history, cut, older, origin);
     }
 
+    /** Notes that the job has gained archives, so that the old one is refused from now on. A loop that it saved runs again. */
+    Control withShape(Shape next) {
+        if (next.equals(plan.shape())) {
+            return this;
+        }
+        return withPlan(new Plan(
+                plan.epoch(), next, plan.members(), plan.owners(), plan.ownedSince(), plan.grid(), plan.base(), null));
+    }
+
     Control withPlan(Plan next) {
         return new Control(
                 term, coordinator, aliveAt, calmUntil, next, watermark, history, next.resume(), holds, origin);

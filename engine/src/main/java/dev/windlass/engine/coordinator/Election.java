@@ -76,7 +76,7 @@ public final class Election {
                         node.lineup().count(),
                         patience(cell.value()),
                         node.view().starvation().signs());
-                cell.update(control -> control.claimedBy(node.id()));
+                cell.update(control -> control.claimedBy(node.id()).withShape(shape));
                 LOG.info(
                         "Node {} is the coordinator for term {}",
                         node.id(),
@@ -125,7 +125,10 @@ public final class Election {
                         Control.KEY,
                         Control.FORMAT,
                         Control.initial(shape, node.settings().clock()));
-                shape.requireSameAs(cell.value().plan().shape());
+                shape.requireSameAs(cell.value()
+                        .plan()
+                        .shape()
+                        .withArchivesOf(node.catalog().job()));
                 if (cell.version() != version) {
                     version = cell.version();
                     unchangedSince = fibers.now();

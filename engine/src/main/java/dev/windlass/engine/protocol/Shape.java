@@ -6,9 +6,10 @@ import dev.windlass.api.TableSpec;
 import dev.windlass.engine.EngineSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * What cannot change once a cluster holds data.
+ * What cannot change once a cluster holds data, except that a job may gain archives.
  *
  * @param state the job's tables and archives, each with its width
  */
@@ -16,12 +17,22 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
     public static Shape of(EngineSettings settings, JobPlan job) {
         List<String> state = new ArrayList<>();
         job.declared(TableSpec.class).forEach(table -> state.add(table.name() + "[" + table.width() + "]"));
-        job.declared(ArchiveSpec.class).forEach(archive -> state.add(archive.name() + "[" + archive.width() + "]"));
+        job.declared(ArchiveSpec.class).forEach(archive -> state.add(entry(archive)));
         return new Shape(
                 settings.partitions(),
                 settings.window().toMillis(),
                 job.inputWidth(),
                 state.stream().sorted().toList());
+    }
+
+    /** Returns the shape that data of this one has once a job has opened it: archives that it lacks start empty. */
+    public Shape withArchivesOf(JobPlan job) {
+        Stream<String> archives = job.declared(ArchiveSpec.class).stream().map(Shape::entry);
+        return new Shape(
+                partitions,
+                windowMillis,
+                inputWidth,
+                Stream.concat(state.stream(), archives).distinct().sorted().toList());
     }
 
     /** Stops a node that would misread the cluster's data. */
@@ -35,5 +46,9 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
     public String describe() {
         return partitions + " partitions, windows of " + windowMillis + " ms, and a job with " + inputWidth
                 + " input fields and the state " + state;
+    }
+
+    private static String entry(ArchiveSpec archive) {
+        return archive.name() + "[" + archive.width() + "]";
     }
 }

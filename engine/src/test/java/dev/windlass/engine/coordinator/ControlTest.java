@@ -28,6 +28,16 @@ class ControlTest {
     }
 
     @Test
+    void aLoopIsNotResumedByAJobThatHasGainedAnArchive() {
+        Control saved = Control.initial(SHAPE, ClockMode.MANUAL).withCut(CUT);
+        Shape gained = new Shape(8, 1_000, 3, List.of("log[1]"));
+
+        assertThat(saved.withShape(SHAPE).cut()).isEqualTo(CUT);
+        assertThat(saved.withShape(gained).cut()).isNull();
+        assertThat(saved.withShape(gained).plan().shape()).isEqualTo(gained);
+    }
+
+    @Test
     void aLoopThatThisReleaseSavedIs() {
         byte[] stored =
                 Control.FORMAT.encode(Control.initial(SHAPE, ClockMode.MANUAL).withCut(CUT));

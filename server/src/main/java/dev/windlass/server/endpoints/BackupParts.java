@@ -103,7 +103,11 @@ record BackupParts(Backend backend) {
         requireSame(backup, "job", backup.job(), backend.job().name());
         requireSame(
                 backup, "set of parameters", backup.parameters(), backend.job().parameters());
-        requireSame(backup, "layout of state", backup.shape().state(), shape.state());
+        requireSame(
+                backup,
+                "layout of state",
+                backend.backups().shapeOnceRestored(backup.head()).state(),
+                shape.state());
         requireSame(backup, "window in ms", backup.shape().windowMillis(), shape.windowMillis());
         requireSame(backup, "number of partitions", backup.shape().partitions(), shape.partitions());
     }

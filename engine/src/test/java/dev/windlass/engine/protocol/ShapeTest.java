@@ -1,0 +1,38 @@
+package dev.windlass.engine.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Schema;
+import dev.windlass.api.SourceFormat;
+import dev.windlass.api.TableSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShapeTest {
+    record Input(long value) {}
+
+    private static final JobPlan JOB = new JobPlan(
+            new SourceFormat<>(Schema.of(Input.class)),
+            List.of(),
+            List.of(new TableSpec("totals", 2), new ArchiveSpec("log", 3)));
+
+    private static final Shape CURRENT = shape("log[3]", "totals[2]");
+
+    @Test
+    void dataMayLackAnArchiveOfTheJob() {
+        assertThat(shape("totals[2]").withArchivesOf(JOB)).isEqualTo(CURRENT);
+        assertThat(CURRENT.withArchivesOf(JOB)).isEqualTo(CURRENT);
+    }
+
+    @Test
+    void aGainedTableALostArchiveAndAnotherWidthStillDiffer() {
+        assertThat(List.of(shape("log[3]"), shape("log[3]", "old[1]", "totals[2]"), shape("log[2]", "totals[2]")))
+                .allSatisfy(stored -> assertThat(stored.withArchivesOf(JOB)).isNotEqualTo(CURRENT));
+    }
+
+    private static Shape shape(String... state) {
+        return new Shape(8, 1_000, 2, List.of(state));
+    }
+}
