@@ -50,7 +50,7 @@ public final class KeyedRows implements RowView {
         }
         int slot = rows.add(key);
         rows.appendBytes(bytes, offset, length);
-        buckets[bucket] = entry(hash(key), slot);
+        buckets[bucket] = entry(hash(key), slot, buckets.length);
         if (rows.size() > capacity(buckets.length)) {
             reindex(rows.size());
         }
@@ -120,7 +120,7 @@ public final class KeyedRows implements RowView {
         int first = rows.size();
         reserve(source.size());
         rows.addRange(source, 0, source.size());
-        indexFrom(first);
+        index(first, buckets);
     }
 
     /** Makes room for {@code moreRows} further rows. */
@@ -135,7 +135,11 @@ public final class KeyedRows implements RowView {
     public void truncate(int newSize) {
         // No earlier key probes past a later one, so emptying buckets newest first leaves no gap in a probe sequence.
         for (int slot = rows.size() - 1; slot >= newSize; slot--) {
-            buckets[probe(rows.get(slot, 0), rows.bytes(), rows.bytesOffset(slot), rows.bytesLength(slot))] = 0;
+            int bucket = probe(rows.get(slot, 0), rows.bytes(), rows.bytesOffset(slot), rows.bytesLength(slot));
+            // An insert that threw may have left a row without its bytes, which then has the key of an older one.
+            if (slotIn(buckets[bucket]) == slot) {
+                buckets[bucket] = 0;
+            }
         }
         rows.truncate(newSize);
     }
@@ -212,24 +216,26 @@ public final class KeyedRows implements RowView {
         while (rowCount > capacity(length)) {
             length *= 2;
         }
-        buckets = new int[length];
-        indexFrom(0);
+        // The old index stays until the new one is whole, in case the caller's stack overflows meanwhile.
+        int[] larger = new int[length];
+        index(0, larger);
+        buckets = larger;
     }
 
-    private void indexFrom(int firstSlot) {
-        int mask = buckets.length - 1;
+    private void index(int firstSlot, int[] into) {
+        int mask = into.length - 1;
         for (int slot = firstSlot; slot < rows.size(); slot++) {
             int hash = hash(rows.get(slot, 0));
             int bucket = hash & mask;
-            while (buckets[bucket] != 0) {
+            while (into[bucket] != 0) {
                 bucket = (bucket + 1) & mask;
             }
-            buckets[bucket] = entry(hash, slot);
+            into[bucket] = entry(hash, slot, into.length);
         }
     }
 
-    private int entry(int hash, int slot) {
-        return (hash & -buckets.length) | (slot + 1);
+    private static int entry(int hash, int slot, int bucketCount) {
+        return (hash & -bucketCount) | (slot + 1);
     }
 
     private int slotIn(int entry) {

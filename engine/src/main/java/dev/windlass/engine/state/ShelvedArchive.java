@@ -43,8 +43,9 @@ final class ShelvedArchive implements Archive, AutoCloseable {
         for (int from = 0; from < rows.size(); from += BLOCK_ROWS) {
             block.truncate(0);
             block.addRange(rows, from, Math.min(rows.size(), from + BLOCK_ROWS));
+            int newSize = Math.addExact(size, block.size());
             blocks.add(size, shelf.put(block));
-            size = Math.addExact(size, block.size());
+            size = newSize;
         }
     }
 

@@ -183,8 +183,10 @@ final class VersionedTable extends TableKeys implements Table {
         if (slot >= heads.length) {
             heads = Arrays.copyOf(heads, carriedSize + carriedSize / 8);
         }
-        copyValues(rows.rows(), slot, undoLog, undoLog.add(link(slot, heads[slot])));
-        heads[slot] = undoLog.size();
+        // A job's stack may overflow in any call here, so the entry is added only once its values are in place.
+        undoLog.reserve(1);
+        copyValues(rows.rows(), slot, undoLog, undoLog.size());
+        heads[slot] = undoLog.add(link(slot, heads[slot])) + 1;
     }
 
     private int head(int slot) {
