@@ -16,7 +16,7 @@ public final class EngineException extends RuntimeException {
         CANNOT_RESTORE,
         NOT_PUBLISHED,
         NO_LONGER_KEPT,
-        /** The job's own code threw. */
+        /** The job's own code threw, or broke a limit. */
         JOB_FAILED
     }
 
@@ -47,11 +47,9 @@ public final class EngineException extends RuntimeException {
         return new EngineException(Reason.NOT_PUBLISHED, "Window " + window + " is not published yet");
     }
 
-    /** Reports that the job's code threw {@code cause} at the place that {@code where} names. */
-    public static EngineException jobFailed(String where, Throwable cause) {
-        EngineException failure = new EngineException(Reason.JOB_FAILED, where + ": " + cause);
-        failure.initCause(cause);
-        return failure;
+    /** For a fault that the engine finds in a job. What a job throws is reported by {@link JobCode}. */
+    public static EngineException jobFailed(String message) {
+        return new EngineException(Reason.JOB_FAILED, message);
     }
 
     public Reason reason() {

@@ -53,7 +53,7 @@ final class KeyTurn<K, V> implements Key<K, V> {
         slot = keySlot;
         try {
             function.accept(this);
-        } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
+        } catch (Throwable e) {
             throw KeyFailure.of(phase instanceof Superstep ? "in round " + round + " of" : "finishing", id(), e);
         }
     }

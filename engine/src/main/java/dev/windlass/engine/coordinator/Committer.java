@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
@@ -45,7 +46,12 @@ final class Committer {
         return batch;
     }
 
-    /** Returns the control record with every commit that can be made now. It may also start or end a batch. */
+    /**
+     * Returns the control record with every commit that can be made now. It may also start or end a batch.
+     *
+     * @throws EngineException if the job fails on the members' totals. The batch then stays, since its windows have run
+     *     and only a new epoch undoes that.
+     */
     Control advance(Control control, long clusterTime) {
         Optional<List<Report>> all = roster.allCurrent(control.plan());
         if (all.isEmpty()) {
@@ -119,9 +125,12 @@ final class Committer {
         if (finished.size() < control.plan().ownerNodes().length) {
             return control;
         }
+        List<Report.Result> results = IntStream.range(0, done.windows().length)
+                .mapToObj(index -> sum(done, finished, index))
+                .toList();
         batch = null;
         if (done.early() || done.pass() > 0) {
-            early.add(sum(finished, 0));
+            early.add(results.getFirst());
             return startBatch(control, reports, clusterTime);
         }
         Control next = control;
@@ -129,7 +138,7 @@ final class Committer {
             next = commit(
                     commitEmptyBelow(next, done.windows()[index], clusterTime),
                     done.windows()[index],
-                    sum(finished, index),
+                    results.get(index),
                     clusterTime);
         }
         batchWindows = Math.min(Batch.MAX_WINDOWS, batchWindows * BATCH_GROWTH);
@@ -137,14 +146,16 @@ final class Committer {
     }
 
     /** Returns all members' result for one window of a batch. */
-    private Report.Result sum(List<Report.Finished> finished, int index) {
-        return finished.stream()
-                .map(member -> member.results().get(index))
-                .reduce((left, right) -> new Report.Result(
-                        left.supersteps(),
-                        left.records() + right.records(),
-                        catalog.fold(left.totals(), right.totals())))
-                .orElseThrow();
+    private Report.Result sum(Batch done, List<Report.Finished> finished, int index) {
+        Report.Result sum = new Report.Result(0, 0, catalog.identities());
+        for (Report.Finished member : finished) {
+            Report.Result part = member.results().get(index);
+            sum = new Report.Result(
+                    part.supersteps(),
+                    sum.records() + part.records(),
+                    catalog.fold(done.windows()[index], sum.totals(), part.totals()));
+        }
+        return sum;
     }
 
     private Control commit(Control control, long window, Report.Result result, long clusterTime) {

@@ -236,7 +236,7 @@ final class Coordinator {
         } else if (planner.hasPlanned()
                 && !planner.isCancelled()
                 && !next.progress().isRestoring()) {
-            next = committer.advance(next, clusterTime());
+            next = withCommits(next);
         }
         if (committer.batch() != null && !committer.batch().equals(running)) {
             herald.announce();
@@ -247,6 +247,15 @@ final class Coordinator {
             noteWritten(stored, next);
         } else if (fibers.now() - wroteAt >= RENEW_MILLIS) {
             write(withTidyHistory(stored));
+        }
+    }
+
+    private Control withCommits(Control control) {
+        try {
+            return committer.advance(control, clusterTime());
+        } catch (EngineException e) {
+            planner.noteCommitFailed(e);
+            return control;
         }
     }
 

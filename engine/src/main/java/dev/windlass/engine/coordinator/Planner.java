@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
@@ -123,6 +124,14 @@ final class Planner {
     void noteCommitted() {
         failure = "";
         retryMillis = FIRST_RETRY_MILLIS;
+    }
+
+    /** Ends the attempt as if a member had reported the failure. */
+    void noteCommitFailed(EngineException cause) {
+        if (!awaitsRetry()) {
+            noteFailure(String.valueOf(cause.getMessage()));
+            LOG.warn("The attempt has failed at its commit: {}", failure, cause.getCause());
+        }
     }
 
     private void noteFailure(String cause) {

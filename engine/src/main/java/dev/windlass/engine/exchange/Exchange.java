@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,12 +79,12 @@ public final class Exchange implements AutoCloseable {
         return round(barrier).mail;
     }
 
-    /** Delivers a superstep's mail, waits until every member has done the same, and returns the tally of all. */
-    public Tally pass(Barrier barrier, Tally own) {
+    /** Delivers a superstep's mail, waits until every member has done the same, and returns the sum of all tallies. */
+    public Tally pass(Barrier barrier, Tally own, BinaryOperator<Tally> sum) {
         Round round = round(barrier);
         Tally total = own;
         for (Hop hop : hops) {
-            total = make(hop, barrier, total, round.arrivals.get(hop.number()));
+            total = make(hop, barrier, total, round.arrivals.get(hop.number()), sum);
         }
         passed = barrier;
         courier.notePassed(barrier);
@@ -131,7 +132,7 @@ public final class Exchange implements AutoCloseable {
         rounds.clear();
     }
 
-    private Tally make(Hop hop, Barrier barrier, Tally own, Arrivals arrivals) {
+    private Tally make(Hop hop, Barrier barrier, Tally own, Arrivals arrivals, BinaryOperator<Tally> sum) {
         Map<Integer, Deque<Mail.Parcel>> byTarget = new TreeMap<>();
         for (int target : hop.targets()) {
             byTarget.put(target, new ArrayDeque<>());
@@ -149,9 +150,7 @@ public final class Exchange implements AutoCloseable {
         wait = null;
         // In the order of the members, so that all who fold the same floating-point parts round them alike.
         arrivals.tallies.put(self, own);
-        return arrivals.tallies.values().stream()
-                .reduce((left, right) -> left.plus(right, node.catalog()))
-                .orElseThrow();
+        return arrivals.tallies.values().stream().reduce(sum).orElseThrow();
     }
 
     private List<Frame.Load> takeFrameful(Deque<Mail.Parcel> parcels) {

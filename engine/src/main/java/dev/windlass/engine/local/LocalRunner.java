@@ -106,7 +106,7 @@ public final class LocalRunner implements AutoCloseable {
 
             @Override
             protected List<Rows> answer(Query query, List<PartitionRows> requests) {
-                Query declared = catalog.queries().get(catalog.numberOf(query));
+                Query declared = catalog.requireQuery(query.name());
                 return requests.stream()
                         .map(request -> states.get(request.partition()).answer(declared, request.rows(), window))
                         .toList();
@@ -140,7 +140,9 @@ public final class LocalRunner implements AutoCloseable {
         List<PartitionLoop.Outcome> outcomes = loops.finishOldest();
         totals.put(
                 window,
-                outcomes.stream().map(PartitionLoop.Outcome::totals).reduce(catalog.identities(), catalog::fold));
+                outcomes.stream()
+                        .map(PartitionLoop.Outcome::totals)
+                        .reduce(catalog.identities(), (left, right) -> catalog.fold(window, left, right)));
         long[] work = outcomes.stream().mapToLong(PartitionLoop.Outcome::work).toArray();
         return new WindowRun(supersteps, messages, work);
     }

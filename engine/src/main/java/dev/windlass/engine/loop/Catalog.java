@@ -5,10 +5,13 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.Declaration;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Query;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.JobCode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
-/** A job's declarations, numbered. Every node numbers them alike, so only the numbers travel. */
+/** A job's declarations, numbered. Every node numbers them alike, so only the numbers travel in a loop. */
 public record Catalog(JobPlan job, List<Channel> channels, List<Aggregate> aggregates, List<Query> queries) {
     public static Catalog of(JobPlan job) {
         return new Catalog(job, job.declared(Channel.class), job.declared(Aggregate.class), job.declared(Query.class));
@@ -22,8 +25,14 @@ public record Catalog(JobPlan job, List<Channel> channels, List<Aggregate> aggre
         return numberIn(aggregates, aggregate);
     }
 
-    public int numberOf(Query query) {
-        return numberIn(queries, query);
+    /** Goes by name, because nothing keeps a node with another build of the job from being asked. */
+    public Optional<Query> query(String name) {
+        return queries.stream().filter(query -> query.name().equals(name)).findFirst();
+    }
+
+    public Query requireQuery(String name) {
+        return query(name)
+                .orElseThrow(() -> EngineException.jobFailed("The job does not declare the query '" + name + "'"));
     }
 
     /** Returns the value of each aggregate before anything is contributed. */
@@ -33,13 +42,25 @@ public record Catalog(JobPlan job, List<Channel> channels, List<Aggregate> aggre
         return values;
     }
 
-    /** Returns the fold of two sets of aggregate values. */
-    public long[] fold(long[] left, long[] right) {
+    /** Returns the fold of two sets of a window's aggregate values, or throws {@link EngineException}. */
+    public long[] fold(long window, long[] left, long[] right) {
+        if (left.length != aggregates.size() || right.length != aggregates.size()) {
+            throw otherJob(window);
+        }
         long[] values = new long[aggregates.size()];
-        Arrays.setAll(values, number -> aggregates.get(number).fold().applyAsLong(left[number], right[number]));
+        JobCode.run(
+                () -> "Window " + window + " failed while folding a total over partitions",
+                () -> Arrays.setAll(
+                        values, number -> aggregates.get(number).fold().applyAsLong(left[number], right[number])));
         return values;
     }
 
+    static EngineException otherJob(long window) {
+        return EngineException.jobFailed("Window " + window
+                + " failed because the nodes run different jobs. All must have the same jar and parameters");
+    }
+
+    /** For use inside {@link JobCode}. */
     void contribute(long[] values, Aggregate aggregate, long value) {
         int number = numberOf(aggregate);
         values[number] = aggregate.fold().applyAsLong(values[number], value);

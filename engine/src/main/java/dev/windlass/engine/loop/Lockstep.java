@@ -58,6 +58,20 @@ public final class Lockstep {
         return new Tally(steps.stream().map(WindowLoop.Step::tally).toList(), false);
     }
 
+    /** Adds up two tallies of the running superstep. */
+    public Tally sum(Tally left, Tally right) {
+        if (left.loops().size() != right.loops().size()) {
+            throw Catalog.otherJob(oldest().window());
+        }
+        List<LoopTally> sums = new ArrayList<>();
+        for (WindowLoop loop : oldestFirst) {
+            if (takesPart(loop)) {
+                sums.add(loop.sum(left.loops().get(sums.size()), right.loops().get(sums.size())));
+            }
+        }
+        return new Tally(sums, left.cutWanted() || right.cutWanted());
+    }
+
     /** Moves past the barrier, given the tally of all nodes and the mail that now holds this node's messages. */
     public void advance(Tally total, Mail delivered) {
         int next = 0;

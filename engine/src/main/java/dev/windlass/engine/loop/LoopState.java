@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** One loop's private state in one partition and window. */
 final class LoopState implements LoopContext {
@@ -46,12 +47,12 @@ final class LoopState implements LoopContext {
 
     @Override
     public Rows rows(String name, int width) {
-        return plain.computeIfAbsent(name, _ -> new Rows(width));
+        return plain.computeIfAbsent(Objects.requireNonNull(name), _ -> new Rows(width));
     }
 
     @Override
     public KeyedRows keyedRows(String name, int width) {
-        return keyed.computeIfAbsent(name, _ -> new KeyedRows(width));
+        return keyed.computeIfAbsent(Objects.requireNonNull(name), _ -> new KeyedRows(width));
     }
 
     List<CutPart> save() {

@@ -11,10 +11,10 @@ public record LoopTally(long messages, boolean votedToContinue, long[] aggregate
         return new LoopTally(0, false, catalog.identities());
     }
 
-    LoopTally plus(LoopTally other, Catalog catalog) {
+    LoopTally plus(LoopTally other, Catalog catalog, long window) {
         return new LoopTally(
                 messages + other.messages,
                 votedToContinue || other.votedToContinue,
-                catalog.fold(aggregates, other.aggregates));
+                catalog.fold(window, aggregates, other.aggregates));
     }
 }

@@ -4,6 +4,7 @@ import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.JobCode;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.ArrayList;
@@ -149,16 +150,15 @@ public final class PartitionLoop {
     }
 
     private void runJob(String when, Runnable call) {
-        if (failure == null) {
-            try {
-                call.run();
-                return;
-            } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
-                failure = EngineException.jobFailed(
-                        "Window " + window + " failed " + when + ", in partition " + partition, e);
-            }
+        if (failure != null) {
+            throw failure;
         }
-        throw failure;
+        try {
+            JobCode.run(() -> "Window " + window + " failed " + when + ", in partition " + partition, call);
+        } catch (EngineException e) {
+            failure = e;
+            throw e;
+        }
     }
 
     /**

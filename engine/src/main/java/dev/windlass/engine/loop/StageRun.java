@@ -6,6 +6,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One of the job's loops in one partition and window: its instance, its input and its loop state. */
@@ -26,7 +27,7 @@ final class StageRun {
 
     /** Passes a batch through the maps and filters that precede the loop, and keeps the result as input. */
     Rows addInput(Rows batch) {
-        Rows transformed = stage.transform().apply(batch);
+        Rows transformed = Objects.requireNonNull(stage.transform().apply(batch));
         input.add(transformed);
         return transformed;
     }

@@ -3,6 +3,7 @@ package dev.windlass.engine.loop;
 import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.JobCode;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.ArrayList;
@@ -33,6 +34,10 @@ public final class WindowLoop {
         this.shares = shares;
         this.inbox = new Mailbox(inbox, box);
         this.position = new Position(0, 0, 0, catalog.identities());
+    }
+
+    public long window() {
+        return window;
     }
 
     public Position position() {
@@ -73,6 +78,10 @@ public final class WindowLoop {
         inbox = inbox.in(delivered);
     }
 
+    LoopTally sum(LoopTally left, LoopTally right) {
+        return left.plus(right, catalog, window);
+    }
+
     /** Moves past the barrier, given the tally of all nodes. */
     void advance(LoopTally total) {
         int barriers = position.barriers() + 1;
@@ -81,10 +90,8 @@ public final class WindowLoop {
         } else if (!isLastAllowed()) {
             position = new Position(position.stage(), position.superstep() + 1, barriers, total.aggregates());
         } else {
-            throw new EngineException(
-                    EngineException.Reason.JOB_FAILED,
-                    "Window " + window + " has not converged in superstep " + position.barriers()
-                            + ", and the limit is " + limits.maxSupersteps() + " supersteps");
+            throw EngineException.jobFailed("Window " + window + " has not converged in superstep "
+                    + position.barriers() + ", and the limit is " + limits.maxSupersteps() + " supersteps");
         }
     }
 
@@ -146,12 +153,8 @@ public final class WindowLoop {
 
     /** The last flush runs the job's combiners outside any partition's turn. */
     private LoopTally finishLane(Lane lane) {
-        try {
-            return lane.finish();
-        } catch (RuntimeException e) {
-            throw EngineException.jobFailed(
-                    "Window " + window + " failed to send in superstep " + position.barriers(), e);
-        }
+        return JobCode.call(
+                () -> "Window " + window + " failed to send in superstep " + position.barriers(), lane::finish);
     }
 
     /** One superstep of this window, whose partitions go to whichever thread is free. */
@@ -184,7 +187,7 @@ public final class WindowLoop {
 
         /** Returns this node's tally, once all helpers have returned. */
         LoopTally tally() {
-            return tallies.stream().reduce(LoopTally.empty(catalog), (left, right) -> left.plus(right, catalog));
+            return tallies.stream().reduce(LoopTally.empty(catalog), WindowLoop.this::sum);
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param epoch one in which, or before which, the window was published
  */
-public record Ask(long epoch, long window, int query, List<PartitionRows> requests) implements Request<Ask.Answers> {
+public record Ask(long epoch, long window, String query, List<PartitionRows> requests) implements Request<Ask.Answers> {
     /** The answer to each request, in order. */
     public record Answers(List<Rows> rows) {}
 

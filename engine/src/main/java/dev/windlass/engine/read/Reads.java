@@ -109,13 +109,12 @@ public final class Reads {
 
             @Override
             public Rows follow(Query query, Rows start) {
-                return super.follow(query, walks.walk(window, node.catalog().numberOf(query), start));
+                return super.follow(query, walks.walk(window, query.name(), start));
             }
 
             @Override
             protected List<Rows> answer(Query query, List<PartitionRows> requests) {
-                int number = node.catalog().numberOf(query);
-                return node.fibers().enter(() -> scatter(window, number, requests));
+                return node.fibers().enter(() -> scatter(window, query.name(), requests));
             }
         };
     }
@@ -151,7 +150,7 @@ public final class Reads {
         }
     }
 
-    private List<Rows> scatter(long window, int query, List<PartitionRows> requests) {
+    private List<Rows> scatter(long window, String query, List<PartitionRows> requests) {
         Map<Integer, Rows> answers = new TreeMap<>();
         return node.router().withPlan(plan -> {
             Map<Integer, List<PartitionRows>> byOwner = requests.stream()

@@ -23,6 +23,9 @@ public final class Walks {
     /** Ends a walk that goes round in circles after its caller has gone. */
     private static final int MAX_STEPS = 64;
 
+    /** A larger row would hold up the small messages that share its lane. */
+    private static final int MAX_ROW_BYTES = 64 << 10;
+
     private final NodeContext node;
     private final Queues queues;
     private final Map<Long, CompletableFuture<Rows>> underWay = new HashMap<>();
@@ -37,7 +40,7 @@ public final class Walks {
     }
 
     /** What stays the same during a walk. The epoch is as in {@link Ask}. */
-    public record Route(int origin, long number, long epoch, long window, int query) {}
+    public record Route(int origin, long number, long epoch, long window, String query) {}
 
     /** Brings a row to the owner of the partition that it names. It gets no answer. */
     public record Walk(Route route, int steps, Rows row) implements Request<Request.Done> {}
@@ -60,14 +63,14 @@ public final class Walks {
     }
 
     /** Returns the row as far as it has got. This is for threads that are not fibers. */
-    Rows walk(long window, int query, Rows row) {
+    Rows walk(long window, String query, Rows row) {
         node.fibers().requireOutsideFibers();
         CompletableFuture<Rows> result = new CompletableFuture<>();
         node.fibers().runInTurn(() -> start(window, query, row, result));
         return result.join();
     }
 
-    private void start(long window, int query, Rows row, CompletableFuture<Rows> result) {
+    private void start(long window, String query, Rows row, CompletableFuture<Rows> result) {
         if (!node.view().isInContact()) {
             result.complete(row);
             return;
@@ -95,19 +98,19 @@ public final class Walks {
     private void step(Walk walk) {
         Route route = walk.route();
         Optional<QueryQueue> queue = queues.readable(partitionOf(walk), route.epoch());
-        if (queue.isEmpty()) {
+        Optional<Query> query = node.catalog().query(route.query());
+        if (queue.isEmpty() || query.isEmpty()) {
             sendBack(walk);
             return;
         }
-        Query query = node.catalog().queries().get(route.query());
         var _ = queue.get()
-                .answer(query, walk.row(), route.window())
+                .answer(query.get(), walk.row(), route.window())
                 .whenComplete((answer, _) -> node.fibers().runInTurn(() -> goOn(walk, answer)));
     }
 
     /** After a failure there is no answer. The origin then asks again with a call, and gets the reason. */
     private void goOn(Walk walk, @Nullable Rows answer) {
-        if (answer != null && answer.size() == 1) {
+        if (answer != null && answer.size() == 1 && answer.encodedBytes() <= MAX_ROW_BYTES) {
             sendOn(new Walk(walk.route(), walk.steps() + 1, answer));
         } else {
             sendBack(walk);

@@ -11,6 +11,7 @@ import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.JobCode;
 import dev.windlass.engine.platform.Scratch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -159,13 +160,11 @@ public final class CarriedState implements AutoCloseable {
 
     /** Answers a query about a window that has finished here. */
     public Rows answer(Query query, Rows request, long window) {
-        return read(window, view -> {
-            try {
-                return query.handler().answer(request, view);
-            } catch (RuntimeException e) {
-                throw EngineException.jobFailed("Query '" + query.name() + "' failed in partition " + partition, e);
-            }
-        });
+        return read(
+                window,
+                view -> JobCode.call(
+                        () -> "Query '" + query.name() + "' failed in partition " + partition,
+                        () -> query.handler().answer(request, view)));
     }
 
     /** Reads a window that has finished here. The view is valid only during the call. */

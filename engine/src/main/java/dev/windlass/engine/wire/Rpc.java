@@ -73,15 +73,17 @@ public final class Rpc {
                 (Class<?>) ((ParameterizedType) type.getGenericInterfaces()[0]).getActualTypeArguments()[0];
         addRoute(new Route(type, answerClass, runner, (sender, envelope) -> {
             Q request = type.cast(envelope.body());
-            Envelope reply;
+            Consumer<Envelope> reply = outcome -> {
+                if (envelope.kind() == Envelope.Kind.REQUEST) {
+                    send(sender, request.lane(), outcome);
+                }
+            };
             try {
-                reply = new Envelope(Envelope.Kind.ANSWER, envelope.type(), envelope.call(), handler.apply(request));
+                reply.accept(
+                        new Envelope(Envelope.Kind.ANSWER, envelope.type(), envelope.call(), handler.apply(request)));
             } catch (EngineException e) {
                 var refusal = new Envelope.Refusal(e.reason(), String.valueOf(e.getMessage()));
-                reply = new Envelope(Envelope.Kind.REFUSAL, envelope.type(), envelope.call(), refusal);
-            }
-            if (envelope.kind() == Envelope.Kind.REQUEST) {
-                send(sender, request.lane(), reply);
+                reply.accept(new Envelope(Envelope.Kind.REFUSAL, envelope.type(), envelope.call(), refusal));
             }
         }));
     }
@@ -141,9 +143,15 @@ public final class Rpc {
     private void send(int node, Network.Lane lane, Envelope envelope) {
         if (node == self) {
             receive(self, envelope);
-        } else {
-            network.send(node, lane, envelope.encode());
+            return;
         }
+        byte[] frame = envelope.encode();
+        // The engine bounds all of its own messages, but only a job decides how large its answers are.
+        if (envelope.kind() == Envelope.Kind.ANSWER && frame.length > Network.MAX_FRAME_BYTES) {
+            throw EngineException.jobFailed("Node " + self + " has an answer of " + frame.length
+                    + " bytes, and the limit is " + (Network.MAX_FRAME_BYTES >> 20) + " MiB");
+        }
+        network.send(node, lane, frame);
     }
 
     private void receive(int sender, Envelope envelope) {

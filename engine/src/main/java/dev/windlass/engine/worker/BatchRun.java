@@ -113,7 +113,7 @@ final class BatchRun {
         Barrier barrier = barrier(barriers++);
         Mail mail = exchange.mail(barrier);
         Tally own = loops.superstep(mail).withCutWanted(cutter != null && cutter.isDue());
-        Tally total = exchange.pass(barrier, own);
+        Tally total = exchange.pass(barrier, own, loops::sum);
         loops.advance(total, mail);
         if (cutter != null) {
             cutter.afterBarrier(total);
@@ -122,12 +122,13 @@ final class BatchRun {
 
     private void finishOldest() {
         cutter = null;
+        long window = loops.oldest().window();
         int supersteps = loops.oldest().position().barriers();
         List<PartitionLoop.Outcome> outcomes = loops.finishOldest();
         long[] totals = node.catalog().identities();
         for (int index = 0; index < outcomes.size(); index++) {
             changesByPartition.get(index).add(outcomes.get(index).changes());
-            totals = node.catalog().fold(totals, outcomes.get(index).totals());
+            totals = node.catalog().fold(window, totals, outcomes.get(index).totals());
         }
         results.add(new Report.Result(supersteps, records[results.size()], totals));
     }

@@ -85,7 +85,7 @@ final class OwnerDesk {
 
     private Ask.Answers answer(Ask ask) {
         partitions.requireEpoch(ask.epoch());
-        Query query = node.catalog().queries().get(ask.query());
+        Query query = node.catalog().requireQuery(ask.query());
         List<CompletableFuture<Rows>> answers = new ArrayList<>();
         for (PartitionRows request : ask.requests()) {
             QueryQueue queue =

@@ -1,15 +1,22 @@
 package dev.windlass.simulation.scenario;
 
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Declaration;
 import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** Lets a test act just before the calls that the engine makes on a job's loops. */
+/** Lets a test act just before the calls that the engine makes on a job. */
 final class Probe {
     /** A loop's place in its job and cluster. */
     record Place(int stage, long window, int pass, int partition) {}
@@ -22,15 +29,54 @@ final class Probe {
     Listener<Superstep> superstep = (_, _) -> {};
     Listener<Finish> finish = (_, _) -> {};
 
+    /** Runs before every call into the job: of its loops, transforms, combiners, aggregates and queries. */
+    Runnable anyCall = () -> {};
+
+    /** Replaces what a query answers. */
+    UnaryOperator<Rows> answer = rows -> rows;
+
     JobPlan attachTo(JobPlan plan) {
         List<JobPlan.Stage> stages = IntStream.range(0, plan.stages().size())
                 .mapToObj(index -> probed(index, plan.stages().get(index)))
                 .toList();
-        return new JobPlan(plan.input(), stages, plan.declarations());
+        return new JobPlan(
+                plan.input(),
+                stages,
+                plan.declarations().stream().map(this::probed).toList());
+    }
+
+    private Declaration probed(Declaration declared) {
+        return switch (declared) {
+            case Aggregate(String name, long identity, LongBinaryOperator fold) ->
+                new Aggregate(name, identity, (left, right) -> {
+                    anyCall.run();
+                    return fold.applyAsLong(left, right);
+                });
+            case Channel channel
+            when channel.combiner() != null ->
+                channel.combinedBy((into, intoRow, from, fromRow) -> {
+                    anyCall.run();
+                    channel.combiner().combine(into, intoRow, from, fromRow);
+                });
+            case Query(String name, Routing routing, Query.Handler handler) ->
+                new Query(name, routing, (request, state) -> {
+                    anyCall.run();
+                    return answer.apply(handler.answer(request, state));
+                });
+            default -> declared;
+        };
     }
 
     private JobPlan.Stage probed(int index, JobPlan.Stage stage) {
-        return stage.withLoop(context -> probed(index, context, stage.loop().create(context)));
+        UnaryOperator<Rows> transform = batch -> {
+            anyCall.run();
+            return stage.transform().apply(batch);
+        };
+        Loop.Factory factory = context -> {
+            anyCall.run();
+            return probed(index, context, stage.loop().create(context));
+        };
+        return new JobPlan.Stage(transform, factory, stage.incremental(), stage.stateUse());
     }
 
     private Loop probed(int stage, LoopContext context, Loop loop) {
@@ -38,24 +84,28 @@ final class Probe {
         return new Loop() {
             @Override
             public void prepare(Rows batch) {
+                anyCall.run();
                 prepare.before(place, batch);
                 loop.prepare(batch);
             }
 
             @Override
             public void entry(Superstep step) {
+                anyCall.run();
                 superstep.before(place, step);
                 loop.entry(step);
             }
 
             @Override
             public void step(Superstep step) {
+                anyCall.run();
                 superstep.before(place, step);
                 loop.step(step);
             }
 
             @Override
             public void finish(Finish last) {
+                anyCall.run();
                 finish.before(place, last);
                 loop.finish(last);
             }
