@@ -193,11 +193,11 @@ class BackupIT {
                         "/v1/components?by=growth&",
                         "/v1/components/" + first + "/members?limit=15&",
                         "/v1/components/" + first + "/history?",
-                        "/v1/path?from=" + first + "&to=" + Caller.escape(prefix + 19) + "&",
-                        "/v1/deny-list?",
-                        "/v1/watchlists/cards?")
+                        "/v1/path?from=" + first + "&to=" + Caller.escape(prefix + 19) + "&")
                 .forEach(path ->
                         answers.add(cluster.get(0, path + "window=" + window).text()));
+        answers.add(cluster.get(0, "/v1/deny-list").text());
+        answers.add(cluster.get(0, "/v1/watchlists/cards").text());
         return answers;
     }
 

@@ -159,8 +159,13 @@ public final class Backend {
         return call.parameter("window", Numbers::parse).orElseGet(this::latestWindow);
     }
 
+    /** Returns the window that a call's path names. Like every read, the call may also name it in its query. */
     long windowInPath(Call call) {
-        return call.argument(text -> text.equals("latest") ? windowFor(call) : Numbers.parse(text));
+        long window = call.argument(text -> text.equals("latest") ? windowFor(call) : Numbers.parse(text));
+        if (call.parameter("window", Numbers::parse).orElse(window) != window) {
+            throw Problem.badRequest("The path names window " + window + ", and the parameter 'window' another");
+        }
+        return window;
     }
 
     long firstUnpublished() {

@@ -35,11 +35,21 @@ final class EventStream {
         out = reply.stream("text/event-stream");
     }
 
-    /** Returns the first window that a reader asks for. */
+    /** Returns the first window that a reader asks for. A browser that reconnects adds the header to its first URL. */
     static Optional<Long> askedStart(Call call) {
-        return call.header("Last-Event-ID", Numbers::parse)
+        Optional<Long> named = call.parameter("window", text -> atLeast(0, text));
+        return call.header("Last-Event-ID", text -> atLeast(-1, text))
                 .map(last -> last == Long.MAX_VALUE ? last : last + 1)
-                .or(() -> call.parameter("window", Numbers::parse));
+                .or(() -> named);
+    }
+
+    /** A window before 0 is never published, and never worth waiting for. */
+    private static long atLeast(long min, String text) {
+        long window = Numbers.parse(text);
+        if (window < min) {
+            throw new IllegalArgumentException("it must be " + min + " or more");
+        }
+        return window;
     }
 
     /** Sends the headers, and takes steps until one fails for good. */

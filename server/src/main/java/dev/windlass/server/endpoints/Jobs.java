@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Describes and controls the cluster's job, and reads its stores. */
 record Jobs(Backend backend) {
@@ -41,6 +42,13 @@ record Jobs(Backend backend) {
 
     void entry(Call call, Reply reply) {
         reply.json(entry(storeOf(call), call));
+    }
+
+    /** The key's columns differ from store to store. */
+    List<String> entryParameters(Call call) {
+        StoreColumns<?, ?> store = storeOf(call);
+        List<String> keyColumns = store.names().subList(0, store.store().keys().width());
+        return Stream.concat(keyColumns.stream(), Stream.of("window")).toList();
     }
 
     private <K, V> Map<String, Object> entry(StoreColumns<K, V> store, Call call) {

@@ -13,6 +13,7 @@ import dev.windlass.server.text.Addresses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -49,13 +50,7 @@ record Resizing(Backend backend) {
     void replace(Call call, Reply reply) throws InterruptedException {
         List<Integer> id = new ArrayList<>();
         List<NodeAddress> address = new ArrayList<>();
-        call.jsonFields((name, value) -> {
-            switch (name) {
-                case "id" -> id.add(id(value));
-                case "address" -> address.add(address(value));
-                default -> {}
-            }
-        });
+        call.jsonFields(Map.of("id", value -> id.add(id(value)), "address", value -> address.add(address(value))));
         if (id.isEmpty() || address.isEmpty()) {
             throw Problem.badRequest("The body needs the fields id and address");
         }

@@ -16,12 +16,13 @@ import dev.windlass.server.http.Route.Endpoint;
 import dev.windlass.server.lists.ListFullException;
 import java.util.List;
 
-/** Every call of the HTTP interface, with who may make it and the share of the node that it may take. */
+/** Every call of the HTTP interface, with who may make it, what it takes, and the share of the node that it gets. */
 public final class Routes {
     private static final int MAX_WRITES = 512;
     private static final int MAX_READS = 512;
     private static final int MAX_CONTROLS = 256;
     private static final int MAX_PAGES = 64;
+    private static final int MAX_PROBES = 64;
     private static final int MAX_WAITS = 1_024;
     private static final int MAX_COUNTS = 16;
     private static final int MAX_LIST_CALLS = 32;
@@ -43,6 +44,7 @@ public final class Routes {
         Lane reads = new Lane("reads", MAX_READS, heapBytes / 16);
         Lane controls = new Lane("status and clock calls", MAX_CONTROLS, CONTROL_BYTES);
         Lane pages = new Lane("files of the console", MAX_PAGES, 0);
+        Lane probes = new Lane("health checks", MAX_PROBES, 0);
         Lane waits = new Lane("calls that wait for windows", MAX_WAITS, 0);
         int maxExports = Math.clamp(heapBytes / 4 / BYTES_PER_EXPORT, MIN_EXPORTS, MAX_EXPORTS);
         Lane exports = new Lane("exports", maxExports, maxExports * BYTES_PER_EXPORT);
@@ -67,53 +69,72 @@ public final class Routes {
                 get("/", PUBLIC, pages, Pages::console),
                 get("/console/{file}", PUBLIC, pages, Pages::consoleFile),
                 get("/openapi.json", PUBLIC, pages, Pages::openApi),
+                get("/health", PUBLIC, probes, new Health(backend)::answer),
                 get("/metrics", ANY_ROLE, controls, control::metrics),
-                post("/v1/links", INGEST, writes, ingest::links),
-                post("/v1/records", INGEST, writes, ingest::records),
+                post("/v1/links", INGEST, writes, ingest::links).taking("until").withBody(),
+                post("/v1/records", INGEST, writes, ingest::records)
+                        .taking("until")
+                        .withBody(),
                 get("/v1/job", ANY_ROLE, controls, jobs::describe),
                 post("/v1/job/cancel", ADMIN, controls, jobs::cancel),
                 post("/v1/job/resume", ADMIN, controls, jobs::resume),
-                get("/v1/stores/{store}", READ, exports, jobs::export),
-                get("/v1/stores/{store}/entry", READ, reads, jobs::entry),
-                post("/v1/watermark", INGEST, controls, control::watermark),
-                post("/v1/holds/{name}", INGEST, controls, holding::hold),
+                get("/v1/stores/{store}", READ, exports, jobs::export).taking("window"),
+                get("/v1/stores/{store}/entry", READ, reads, jobs::entry).taking(jobs::entryParameters),
+                post("/v1/watermark", INGEST, controls, control::watermark).withBody(),
+                post("/v1/holds/{name}", INGEST, controls, holding::hold).taking("time", "ttl"),
                 delete("/v1/holds/{name}", INGEST, controls, holding::release),
-                post("/v1/clock", ADMIN, controls, control::clock),
+                post("/v1/clock", ADMIN, controls, control::clock).withBody(),
                 get("/v1/status", ANY_ROLE, controls, control::status),
                 get("/v1/nodes", ANY_ROLE, controls, resizing::list),
-                post("/v1/nodes/add", ADMIN, controls, resizing::add),
-                post("/v1/nodes/retire", ADMIN, controls, resizing::retire),
-                post("/v1/nodes/replace", ADMIN, controls, resizing::replace),
+                post("/v1/nodes/add", ADMIN, controls, resizing::add).withBody(),
+                post("/v1/nodes/retire", ADMIN, controls, resizing::retire).withBody(),
+                post("/v1/nodes/replace", ADMIN, controls, resizing::replace).withBody(),
                 post("/v1/nodes/cancel", ADMIN, controls, resizing::cancel),
-                post("/v1/nodes/restart", ADMIN, controls, resizing::restart),
-                get("/v1/windows/latest", ANY_ROLE, waits, windows::latest),
-                get("/v1/windows/{window}", ANY_ROLE, waits, windows::numbered),
-                get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream),
-                get("/v1/accounts/{account}", READ, reads, accounts::one),
-                post("/v1/lookup", READ, reads, accounts::lookup),
-                get("/v1/components", READ, reads, rings::top),
-                get("/v1/components/{account}/members", READ, reads, rings::members),
-                get("/v1/components/{account}/history", READ, reads, rings::history),
-                get("/v1/path", READ, reads, rings::path),
-                get("/v1/windows/{window}/busiest", READ, counts, hubs::busiest),
+                post("/v1/nodes/restart", ADMIN, controls, resizing::restart).withBody(),
+                get("/v1/windows/latest", ANY_ROLE, waits, windows::latest).taking("window", "wait"),
+                get("/v1/windows/{window}", ANY_ROLE, waits, windows::numbered).taking("window", "wait"),
+                get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream)
+                        .taking("window"),
+                get("/v1/accounts/{account}", READ, reads, accounts::one).taking("window"),
+                post("/v1/lookup", READ, reads, accounts::lookup)
+                        .taking("window")
+                        .withBody(),
+                get("/v1/components", READ, reads, rings::top).taking("window", "by", "limit", "max_size"),
+                get("/v1/components/{account}/members", READ, reads, rings::members)
+                        .taking("window", "limit", "cursor"),
+                get("/v1/components/{account}/history", READ, reads, rings::history)
+                        .taking("window", "limit"),
+                get("/v1/path", READ, reads, rings::path).taking("window", "from", "to"),
+                get("/v1/windows/{window}/busiest", READ, counts, hubs::busiest).taking("window", "limit"),
                 get("/v1/deny-list", READ, lists, hubs::denyList),
-                post("/v1/deny-list/add", ADMIN, lists, hubs::deny),
-                post("/v1/deny-list/remove", ADMIN, lists, hubs::allow),
+                post("/v1/deny-list/add", ADMIN, lists, hubs::deny).withBody(),
+                post("/v1/deny-list/remove", ADMIN, lists, hubs::allow).withBody(),
                 get("/v1/watchlists", READ, lists, watching::all),
                 get("/v1/watchlists/{name}", READ, lists, watching::one),
-                post("/v1/watchlists/{name}/add", READ, lists, watching::add),
-                post("/v1/watchlists/{name}/remove", READ, lists, watching::remove),
+                post("/v1/watchlists/{name}/add", READ, lists, watching::add).withBody(),
+                post("/v1/watchlists/{name}/remove", READ, lists, watching::remove)
+                        .withBody(),
                 delete("/v1/watchlists/{name}", READ, lists, watching::delete),
-                get("/v1/watchlists/{name}/events", READ, watchers, watching::events),
-                get("/v1/backup", ADMIN, backups, backup::describe),
-                get("/v1/backup/partitions/{partition}", ADMIN, backups, backup::page),
-                post("/v1/restore", ADMIN, backups, backup::beginRestore),
-                get("/v1/restore/partitions/{partition}", ADMIN, backups, backup::wanted),
-                post("/v1/restore/pages", ADMIN, backups, backup::load),
-                post("/v1/restore/finish", ADMIN, backups, backup::finishRestore),
-                get("/v1/labels", READ, exports, export::labels),
-                get("/v1/windows/{window}/links", READ, exports, export::links),
-                get("/v1/windows/{window}/merges", READ, exports, export::merges));
+                get("/v1/watchlists/{name}/events", READ, watchers, watching::events)
+                        .taking("window"),
+                get("/v1/backup", ADMIN, backups, backup::describe).taking("window"),
+                get("/v1/backup/partitions/{partition}", ADMIN, backups, backup::page)
+                        .taking("window", "position"),
+                post("/v1/restore", ADMIN, backups, backup::beginRestore)
+                        .taking("backup")
+                        .withBody(),
+                get("/v1/restore/partitions/{partition}", ADMIN, backups, backup::wanted)
+                        .taking("backup"),
+                post("/v1/restore/pages", ADMIN, backups, backup::load)
+                        .taking("backup")
+                        .withBody(),
+                post("/v1/restore/finish", ADMIN, backups, backup::finishRestore)
+                        .taking("backup")
+                        .withBody(),
+                get("/v1/labels", READ, exports, export::labels).taking("window", "part", "of"),
+                get("/v1/windows/{window}/links", READ, exports, export::links).taking("window"),
+                get("/v1/windows/{window}/merges", READ, exports, export::merges)
+                        .taking("window"));
     }
 
     private static Route get(String pattern, Access access, Lane lane, Endpoint endpoint) {

@@ -35,7 +35,7 @@ record Windows(Backend backend) {
     }
 
     void numbered(Call call, Reply reply) {
-        reply.json(describe(call.argument(Numbers::parse), waitOf(call)));
+        reply.json(describe(backend.windowInPath(call), waitOf(call)));
     }
 
     Description describe(long window, Duration wait) {

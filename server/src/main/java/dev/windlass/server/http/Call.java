@@ -1,18 +1,12 @@
 package dev.windlass.server.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.windlass.server.text.Excerpts;
-import java.net.URLDecoder;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import tools.jackson.core.JsonParser;
 
@@ -26,12 +20,14 @@ public final class Call {
 
     private final Request request;
     private final String encodedArgument;
+    private final Map<String, String> parameters;
     private final Lane.Pass pass;
     private final Guard.Visit visit;
 
     Call(Request request, String encodedArgument, Lane.Pass pass, Guard.Visit visit) {
         this.request = request;
         this.encodedArgument = encodedArgument;
+        this.parameters = Query.parse(request.getHttpURI().getQuery());
         this.pass = pass;
         this.visit = visit;
     }
@@ -39,19 +35,12 @@ public final class Call {
     /** Returns the segment of the path that stands for the route's placeholder. */
     public <T> T argument(Function<String, T> parser) {
         // A plus sign means a space in a query only.
-        return parse("The path", decode(encodedArgument.replace("+", "%2B")), parser);
+        return parse("The path", PercentEncoding.decode(encodedArgument.replace("+", "%2B")), parser);
     }
 
     public <T> Optional<T> parameter(String name, Function<String, T> parser) {
-        List<String> values = new ArrayList<>();
-        String query = Objects.requireNonNullElse(request.getHttpURI().getQuery(), "");
-        for (String pair : query.split("&", -1)) {
-            String[] parts = pair.split("=", 2);
-            if (parts[0].equals(name)) {
-                values.add(parts.length == 2 ? decode(parts[1]) : "");
-            }
-        }
-        return atMostOne("The parameter '" + name + "'", values, parser);
+        return Optional.ofNullable(parameters.get(name))
+                .map(text -> parse("The parameter '" + name + "'", text, parser));
     }
 
     public <T> T requiredParameter(String name, Function<String, T> parser) {
@@ -59,7 +48,11 @@ public final class Call {
     }
 
     public <T> Optional<T> header(String name, Function<String, T> parser) {
-        return atMostOne("The header " + name, request.getHeaders().getValuesList(name), parser);
+        List<String> values = request.getHeaders().getValuesList(name);
+        if (values.size() > 1) {
+            throw Problem.badRequest("The header " + name + " is given more than once");
+        }
+        return values.stream().findFirst().map(text -> parse("The header " + name, text, parser));
     }
 
     /**
@@ -71,26 +64,16 @@ public final class Call {
         return Bodies.read(request, bytes -> reserve(bytes * memoryFactor));
     }
 
-    /** Reads a body that is a JSON object, and returns what {@code reader} makes of the value of one field. */
+    /** Reads a body that is a JSON object with exactly one field, and returns what {@code reader} makes of its value. */
     public <T> T jsonField(String name, Function<JsonParser, T> reader) {
         List<T> found = new ArrayList<>();
-        jsonFields((field, value) -> {
-            if (field.equals(name)) {
-                found.add(reader.apply(value));
-            }
-        });
+        jsonFields(Map.of(name, value -> found.add(reader.apply(value))));
         return found.stream().findFirst().orElseThrow(() -> Problem.badRequest("The body needs the field " + name));
     }
 
-    /** Reads a body that is a JSON object, and hands over each field's name with the parser on its value. */
-    public void jsonFields(BiConsumer<String, JsonParser> fields) {
-        byte[] body = body(JSON_MEMORY_FACTOR);
-        visit.onJsonBody(body);
-        try {
-            Json.readObject(body, 0, body.length, fields);
-        } catch (IllegalArgumentException e) {
-            throw Problem.badRequest(String.valueOf(e.getMessage()));
-        }
+    /** Reads a body that is a JSON object. A field's reader gets the parser on its value. Other fields are refused. */
+    public void jsonFields(Map<String, Consumer<JsonParser>> readers) {
+        readJson(body(JSON_MEMORY_FACTOR), readers);
     }
 
     /** Counts memory against the route's {@link Lane} until the request ends, or refuses the request. */
@@ -98,11 +81,42 @@ public final class Call {
         pass.reserve(bytes);
     }
 
-    private static <T> Optional<T> atMostOne(String what, List<String> values, Function<String, T> parser) {
-        if (values.size() > 1) {
-            throw Problem.badRequest(what + " is given more than once");
+    /** Refuses whatever the route's endpoint would pass over, before that endpoint has any effect. */
+    void requireOnlyWhatIsTakenBy(Route route) {
+        UnknownNames unknown = new UnknownNames("parameter", route.parameters().apply(this));
+        parameters.keySet().forEach(unknown::note);
+        unknown.refuseAny();
+        if (route.takesBody()) {
+            return;
         }
-        return values.stream().findFirst().map(value -> parse(what, value, parser));
+        if (route.method().equals("GET")) {
+            // It is not read, since a caller without a token could then hold a thread by sending slowly.
+            if (request.getLength() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)) {
+                throw Problem.badRequest("This call takes no body");
+            }
+            return;
+        }
+        // Many clients send {} where there is nothing to say.
+        byte[] body = body(JSON_MEMORY_FACTOR);
+        if (body.length > 0) {
+            readJson(body, Map.of());
+        }
+    }
+
+    private void readJson(byte[] body, Map<String, Consumer<JsonParser>> readers) {
+        visit.onJsonBody(body);
+        UnknownNames unknown = new UnknownNames("field", readers.keySet());
+        try {
+            Json.readObject(
+                    body,
+                    0,
+                    body.length,
+                    (name, value) ->
+                            readers.getOrDefault(name, _ -> unknown.note(name)).accept(value));
+        } catch (IllegalArgumentException e) {
+            throw Problem.badRequest(String.valueOf(e.getMessage()));
+        }
+        unknown.refuseAny();
     }
 
     private static <T> T parse(String what, String text, Function<String, T> parser) {
@@ -110,18 +124,6 @@ public final class Call {
             return parser.apply(text);
         } catch (IllegalArgumentException e) {
             throw Problem.badRequest(what + " is not valid: " + e.getMessage());
-        }
-    }
-
-    /** Goes through bytes, because {@link URLDecoder} would replace bad UTF-8 and so name another account. */
-    private static String decode(String encoded) {
-        try {
-            String bytes = URLDecoder.decode(new String(encoded.getBytes(UTF_8), ISO_8859_1), ISO_8859_1);
-            return UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1)))
-                    .toString();
-        } catch (IllegalArgumentException | CharacterCodingException _) {
-            throw Problem.badRequest(Excerpts.quote(encoded) + " is not percent-encoded UTF-8");
         }
     }
 }

@@ -22,6 +22,10 @@ public interface Guard {
             String target,
             @Nullable String authorization,
             @Nullable String idempotencyKey) {
+        public boolean changesNothing() {
+            return method.equals("GET") || method.equals("HEAD");
+        }
+
         /** Leaves out the secret. */
         @Override
         public String toString() {

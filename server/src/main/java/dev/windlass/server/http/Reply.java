@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
@@ -24,6 +25,7 @@ public final class Reply {
 
     private final Response response;
     private final Guard.Visit visit;
+    private boolean endsWithHeaders;
     private byte[] unsent = {};
     private int unsentSize;
 
@@ -71,10 +73,17 @@ public final class Reply {
         response.getHeaders()
                 .put(HttpHeader.CONTENT_TYPE, contentType)
                 .put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+        // The server drops the body of a reply to HEAD, but a stream would go on making it, perhaps for ever.
+        endsWithHeaders = HttpMethod.HEAD.is(response.getRequest().getMethod());
         return new Body();
     }
 
-    void end() throws IOException {
+    void sendAnswer(Route.Endpoint endpoint, Call call) throws IOException, InterruptedException {
+        try {
+            endpoint.answer(call, this);
+        } catch (HeadersKnown _) {
+            // The endpoint got as far as a GET's first bytes, so its status stands.
+        }
         send(/* last= */ true);
     }
 
@@ -104,7 +113,13 @@ public final class Reply {
 
         @Override
         public void flush() throws IOException {
+            if (endsWithHeaders) {
+                throw new HeadersKnown();
+            }
             send(/* last= */ false);
         }
     }
+
+    /** Stops the endpoint of a stream that nobody will read. */
+    private static final class HeadersKnown extends RuntimeException {}
 }

@@ -2,17 +2,49 @@ package dev.windlass.server.http;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * One call of the interface.
  *
  * @param pattern a path, of which one segment may be a {@code {placeholder}}
+ * @param parameters the names that its query may have, which can depend on the path
+ * @param takesBody whether its endpoint reads a body
  */
-public record Route(String method, String pattern, Access access, Lane lane, Endpoint endpoint) {
+public record Route(
+        String method,
+        String pattern,
+        Access access,
+        Lane lane,
+        Endpoint endpoint,
+        Function<Call, List<String>> parameters,
+        boolean takesBody) {
     /** Answers a request on a thread of its own, which it may block. It refuses by throwing a {@link Problem}. */
     @FunctionalInterface
     public interface Endpoint {
         void answer(Call call, Reply reply) throws IOException, InterruptedException;
+    }
+
+    /** Creates a route that refuses every parameter, and any body. */
+    public Route(String method, String pattern, Access access, Lane lane, Endpoint endpoint) {
+        this(method, pattern, access, lane, endpoint, _ -> List.of(), false);
+    }
+
+    public Route taking(String... names) {
+        List<String> fixed = List.of(names);
+        return taking(_ -> fixed);
+    }
+
+    public Route taking(Function<Call, List<String>> names) {
+        return new Route(method, pattern, access, lane, endpoint, names, takesBody);
+    }
+
+    public Route withBody() {
+        return new Route(method, pattern, access, lane, endpoint, parameters, true);
+    }
+
+    List<String> methods() {
+        return method.equals("GET") ? List.of("GET", "HEAD") : List.of(method);
     }
 
     static List<String> segments(String path) {

@@ -77,16 +77,16 @@ final class Router extends Handler.Abstract {
         sites.check(request);
         List<String> path = Route.segments(path(request));
         Route route = routes.stream()
-                .filter(candidate -> candidate.method().equals(request.getMethod()) && candidate.matches(path))
+                .filter(candidate -> candidate.methods().contains(request.getMethod()) && candidate.matches(path))
                 .findFirst()
                 .orElseThrow(() -> noRoute(request));
         request.setAttribute(Route.class.getName(), route);
         Guard.Visit visit = guard.admit(arrival(request, route));
         try (Lane.Pass pass = route.lane().enter()) {
             addCommonHeaders(response);
-            Reply reply = new Reply(response, visit);
-            route.endpoint().answer(new Call(request, route.argument(path), pass, visit), reply);
-            reply.end();
+            Call call = new Call(request, route.argument(path), pass, visit);
+            call.requireOnlyWhatIsTakenBy(route);
+            new Reply(response, visit).sendAnswer(route.endpoint(), call);
         } catch (IOException | InterruptedException | RuntimeException e) {
             visit.onFailure(e instanceof Problem problem ? problem.status() : null);
             throw e;
@@ -117,7 +117,7 @@ final class Router extends Handler.Abstract {
                 ", ",
                 routes.stream()
                         .filter(route -> route.matches(path))
-                        .map(Route::method)
+                        .flatMap(route -> route.methods().stream())
                         .distinct()
                         .toList());
     }

@@ -24,6 +24,7 @@ public final class NodeSecurity implements Guard {
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
     private static final int MAX_TOKEN_CALLS = 16;
+    private static final long TOKEN_CALL_BYTES = 4 << 20;
 
     private record Started(TokenGuard guard, TokenCalls calls) {}
 
@@ -49,11 +50,11 @@ public final class NodeSecurity implements Guard {
     }
 
     public List<Route> routes() {
-        Lane lane = new Lane("calls about tokens", MAX_TOKEN_CALLS, 0);
+        Lane lane = new Lane("calls about tokens", MAX_TOKEN_CALLS, TOKEN_CALL_BYTES);
         return List.of(
                 new Route("GET", "/v1/tokens", Access.ADMIN, lane, (_, reply) -> calls().list(reply)),
-                new Route(
-                        "POST", "/v1/tokens/{name}", Access.ADMIN, lane, (call, reply) -> calls().create(call, reply)),
+                new Route("POST", "/v1/tokens/{name}", Access.ADMIN, lane, (call, reply) -> calls().create(call, reply))
+                        .taking("roles"),
                 new Route(
                         "POST",
                         "/v1/tokens/{name}/revoke",

@@ -62,7 +62,7 @@ record TokenGuard(KnownTokens tokens, AuditLog audit) implements Guard {
         @Override
         public void beforeSending() {
             // Streams and waits outlast a revocation. A change that has been made must not be answered with a refusal.
-            if (arrival.method().equals("GET") && !tokens.isStillValid(token)) {
+            if (arrival.changesNothing() && !tokens.isStillValid(token)) {
                 throw new Problem(401, "The token has been revoked");
             }
             // Ingest and administration go on, or a full disk would keep a leaked token from being revoked.

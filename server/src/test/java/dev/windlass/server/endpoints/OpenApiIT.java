@@ -97,6 +97,25 @@ class OpenApiIT {
                 }));
     }
 
+    @TestFactory
+    Stream<DynamicTest> eachCallTakesExactlyTheParametersThatAreDescribed() {
+        return operations()
+                .map(operation -> dynamicTest(operation.name(), () -> {
+                    String described = operation
+                            .parametersIn("query")
+                            .map(parameter -> "'" + parameter.get("name").asString() + "'")
+                            .sorted()
+                            .collect(Collectors.joining(", "));
+
+                    JsonNode problem = cluster.node(0)
+                            .send(operation.example(Map.of("misspelt", "1")))
+                            .problem(400, "'misspelt'");
+
+                    assertThat(problem.get("detail").asString())
+                            .endsWith("it takes " + (described.isEmpty() ? "none" : described));
+                }));
+    }
+
     /** A restore's bodies have no examples, since they come from a backup. It is of what the examples have sent. */
     @Test
     @Order(Integer.MAX_VALUE)
@@ -207,11 +226,15 @@ class OpenApiIT {
         }
 
         HttpRequest.Builder example() {
+            return example(examplesIn("query"));
+        }
+
+        HttpRequest.Builder example(Map<String, String> parameters) {
             String path = pattern;
             for (Map.Entry<String, String> value : examplesIn("path").entrySet()) {
                 path = path.replace("{" + value.getKey() + "}", Caller.escape(value.getValue()));
             }
-            String query = examplesIn("query").entrySet().stream()
+            String query = parameters.entrySet().stream()
                     .map(value -> value.getKey() + "=" + Caller.escape(value.getValue()))
                     .collect(Collectors.joining("&", "?", ""));
             Caller node = (spec.at("/tags/0").asString("").equals("any job") ? otherJob : cluster).node(0);
@@ -226,11 +249,16 @@ class OpenApiIT {
             return request;
         }
 
-        private Map<String, String> examplesIn(String place) {
+        Stream<JsonNode> parametersIn(String place) {
             return spec.path("parameters")
                     .valueStream()
                     .map(OpenApiIT::resolve)
-                    .filter(parameter -> parameter.get("in").asString().equals(place) && parameter.has("example"))
+                    .filter(parameter -> parameter.get("in").asString().equals(place));
+        }
+
+        private Map<String, String> examplesIn(String place) {
+            return parametersIn(place)
+                    .filter(parameter -> parameter.has("example"))
                     .collect(Collectors.toMap(
                             parameter -> parameter.get("name").asString(),
                             parameter -> textOf(parameter.get("example"))));

@@ -105,6 +105,7 @@ class SecuredClusterIT {
     void theConsoleNeedsNoTokenButPlainHttpGetsNothing() {
         Caller node = cluster.node(0);
         assertThat(node.as(null).get("/").text()).contains("<html");
+        await("a node that serves", () -> node.as(null).get("/health").status() == 200);
         node.send(node.request("/v1/status").header("Origin", "https://127.0.0.1:" + node.port()))
                 .text();
 

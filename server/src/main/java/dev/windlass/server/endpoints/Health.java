@@ -1,0 +1,53 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/** Tells a load balancer whether to send calls to this node. Anybody may ask, so the reply gives no reason. */
+final class Health {
+    /** Callers without a token must not decide how often the coordinator is asked. */
+    static final Duration MAX_AGE = Duration.ofSeconds(1);
+
+    private final BooleanSupplier probe;
+    private final LongSupplier nanoClock;
+    private boolean serves;
+    private long probedNanos;
+
+    Health(Backend backend) {
+        this(() -> isAtWork(backend), System::nanoTime);
+    }
+
+    Health(BooleanSupplier probe, LongSupplier nanoClock) {
+        this.probe = probe;
+        this.nanoClock = nanoClock;
+        this.probedNanos = nanoClock.getAsLong() - MAX_AGE.toNanos();
+    }
+
+    void answer(Call call, Reply reply) {
+        if (!serves()) {
+            throw new Problem(503, "This node does not serve now");
+        }
+        reply.json(Map.of());
+    }
+
+    synchronized boolean serves() {
+        if (nanoClock.getAsLong() - probedNanos >= MAX_AGE.toNanos()) {
+            serves = probe.getAsBoolean();
+            probedNanos = nanoClock.getAsLong();
+        }
+        return serves;
+    }
+
+    /** Whether links are taken does not count: a cluster that pushes back on them still answers reads. */
+    private static boolean isAtWork(Backend backend) {
+        return backend.status().nodes().stream()
+                .filter(node -> node.id() == backend.node().id())
+                .anyMatch(node -> node.state() == NodeState.UP || node.state() == NodeState.RETIRING);
+    }
+}

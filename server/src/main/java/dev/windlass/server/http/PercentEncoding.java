@@ -1,0 +1,26 @@
+package dev.windlass.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.server.text.Excerpts;
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+
+/** Decodes the parts of a URL, as a query spells them. */
+final class PercentEncoding {
+    private PercentEncoding() {}
+
+    /** Goes through bytes, because {@link URLDecoder} would replace bad UTF-8 and so name another account. */
+    static String decode(String encoded) {
+        try {
+            String bytes = URLDecoder.decode(new String(encoded.getBytes(UTF_8), ISO_8859_1), ISO_8859_1);
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1)))
+                    .toString();
+        } catch (IllegalArgumentException | CharacterCodingException _) {
+            throw Problem.badRequest(Excerpts.quote(encoded) + " is not percent-encoded UTF-8");
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.windlass.server.endpoints;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class HealthTest extends ServedInMemory {
+    @Test
+    void aNodeThatServesSaysNothingElse() {
+        assertThat(node.get("/health").json()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatIsStartingGivesNoReason() throws IOException {
+        var _ = serve(ComponentsJob.DEFAULT);
+
+        assertThat(node.get("/health").problem(503, "does not serve").toString())
+                .doesNotContain("starting");
+    }
+
+    @Test
+    void manyCallersShareOneProbe() {
+        AtomicInteger probes = new AtomicInteger();
+        AtomicLong nanos = new AtomicLong();
+        Health health = new Health(() -> probes.incrementAndGet() == 1, nanos::get);
+
+        assertThat(health.serves()).isTrue();
+        nanos.addAndGet(Health.MAX_AGE.toNanos() - 1);
+        assertThat(health.serves()).isTrue();
+        nanos.incrementAndGet();
+        assertThat(health.serves()).isFalse();
+        assertThat(probes).hasValue(2);
+    }
+}
