@@ -5,7 +5,15 @@ import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 
 /** What the records of an input journal before a position come to, apart from the input itself. */
-record InputCheckpoint(long position, List<Decision> decisions, List<Extents.Extent> extents) {
-    static final StoredFormat<InputCheckpoint> FORMAT =
-            new StoredFormat<>("input checkpoint", InputCheckpoint.class, 1);
+record InputCheckpoint(
+        long position, List<Decision> decisions, List<Extents.Extent> extents, List<InputIndex.Bundles> bundles) {
+    static final StoredFormat<InputCheckpoint> FORMAT = new StoredFormat<>("input checkpoint", InputCheckpoint.class, 2)
+            .orOlder(new StoredFormat<>("input checkpoint", Format1.class, 1), Format1::upgrade);
+
+    /** As releases up to 0.2.0 stored it, with an extent for every window. */
+    record Format1(long position, List<Decision> decisions, List<Extents.Extent> extents) {
+        InputCheckpoint upgrade() {
+            return new InputCheckpoint(position, decisions, extents, List.of());
+        }
+    }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -34,18 +35,19 @@ public final class InputLog {
     private final Admission admission;
     private final LongConsumer onLogged;
     private final Decisions decisions;
-    private final Backlog backlog = new Backlog();
-    private final Extents extents = new Extents();
+    private final Backlog backlog;
+    private final InputIndex index = new InputIndex();
     private final Map<String, InFlight> inFlight = new LinkedHashMap<>();
     private long inFlightBytes;
     private long checkpointBytes;
     private long bytesSinceCheckpoint;
 
-    /** {@code onLogged} is told of each window whose backlog has grown. */
+    /** {@code onLogged} is told the first window that may have changed, when the backlog or {@link #sealedBelow} has. */
     public InputLog(NodeContext node, Journal journal, Admission admission, LongConsumer onLogged) {
         this.node = node;
         this.journal = journal;
         this.decisions = new Decisions(node.fibers()::now);
+        this.backlog = new Backlog(node.settings());
         this.admission = admission;
         this.onLogged = onLogged;
     }
@@ -61,21 +63,25 @@ public final class InputLog {
                     .compute(() ->
                             InputCheckpoint.FORMAT.decode(records.getFirst().bytes()));
             checkpoint.decisions().forEach(decisions::add);
-            checkpoint.extents().forEach(extents::add);
-            extents.expireThrough(((Attachment.Checkpoint) attachment).window());
+            index.restore(checkpoint);
+            index.expireThrough(((Attachment.Checkpoint) attachment).window());
             position = checkpoint.position();
         }
         long checkpointed = position;
-        journal.read(new Span(extents.firstPositionAfter(published(), checkpointed), Long.MAX_VALUE), records -> {
-            for (Logged logged : records) {
-                InputRecord record = InputRecord.FORMAT.decode(logged.bytes());
-                addToBacklog(record);
-                if (logged.span().start() >= checkpointed) {
-                    index(record, logged.span(), logged.bytes().length);
-                }
-            }
-            return true;
-        });
+        dropPublished();
+        journal.read(
+                new Span(index.extents().firstPositionAfter(published(), checkpointed), Long.MAX_VALUE), records -> {
+                    List<InputRecord> decoded = node.fibers().compute(() -> decode(records));
+                    for (int next = 0; next < records.size(); next++) {
+                        Logged logged = records.get(next);
+                        InputRecord record = decoded.get(next);
+                        backlog.add(record.accepted());
+                        if (logged.span().start() >= checkpointed) {
+                            index(record, logged.span(), logged.bytes().length);
+                        }
+                    }
+                    return true;
+                });
     }
 
     /** Returns the verdict on a submission once it is durable. */
@@ -113,7 +119,7 @@ public final class InputLog {
 
     public ReadInput.Page read(ReadInput request) {
         requireKept(request.window());
-        Span span = extents.of(request.window()).orElse(new Span(0, 0));
+        Span span = index.of(request.window());
         List<Logged> records = new ArrayList<>();
         journal.read(new Span(Math.max(span.start(), request.position()), span.end()), some -> {
             records.addAll(some);
@@ -121,11 +127,7 @@ public final class InputLog {
         });
         // The window may have expired during the read, which then skipped its records.
         requireKept(request.window());
-        List<Rows> batches = records.stream()
-                .flatMap(logged -> InputRecord.FORMAT.decode(logged.bytes()).accepted().stream())
-                .filter(part -> part.window() == request.window())
-                .map(InputRecord.WindowRows::rows)
-                .toList();
+        List<Rows> batches = node.fibers().compute(() -> inputOf(request.window(), records));
         long next = records.isEmpty() ? span.end() : records.getLast().span().end();
         return new ReadInput.Page(batches, next >= span.end() ? ReadInput.END : next);
     }
@@ -133,13 +135,14 @@ public final class InputLog {
     /** Forgets what has expired. Writes a checkpoint if that frees enough, or shortens a restore enough. */
     public void tidy() {
         long expiredThrough = published() - node.settings().keptInputWindows();
-        extents.expireThrough(expiredThrough);
+        index.expireThrough(expiredThrough);
+        Extents extents = index.extents();
         long keyMillis = node.settings().keyRetention().toMillis();
         decisions.expire(keyMillis + keyMillis / KEY_SLACK_DIVISOR, published());
         long segmentBytes = node.tuning().segmentBytes();
         if (extents.isWorthCompacting(checkpointBytes, segmentBytes)
                 || bytesSinceCheckpoint > Math.max(segmentBytes, 2 * checkpointBytes)) {
-            InputCheckpoint checkpoint = new InputCheckpoint(journal.end(), decisions.all(), extents.all());
+            InputCheckpoint checkpoint = index.checkpoint(journal.end(), decisions.all());
             long covered = bytesSinceCheckpoint;
             checkpointBytes = journal.attach(
                     new Attachment.Checkpoint(expiredThrough),
@@ -162,11 +165,37 @@ public final class InputLog {
 
     /** Tells whether memory here will come free without any further window closing. */
     boolean isDraining(long firstOpen) {
-        return !inFlight.isEmpty() || backlog.firstWindow() < firstOpen;
+        return inFlightBytes > 0 || backlog.firstWindow() < firstOpen;
     }
 
-    /** Does not wait between reading the first open window and entering the record as in flight. */
+    /** Does not wait between reading the first open window and entering the submission as in flight. */
     private CompletableFuture<Decision> decide(Submission submission) {
+        long firstOpen = node.view().progress().firstOpen();
+        Verdict verdict = verdictOn(submission);
+        CompletableFuture<Decision> logged = new CompletableFuture<>();
+        inFlight.put(submission.key(), new InFlight(firstOpen, logged));
+        // Work on the rows is done beside the fibers, or it would hold up this node's reports.
+        List<Part> parts =
+                node.fibers().compute(() -> Part.split(submission.records(), verdict::accepts, node.settings()));
+        try {
+            admission.admit(parts.stream()
+                    .map(part -> new WindowCount(part.firstWindow(), part.rows().size()))
+                    .toList());
+        } catch (EngineException refusal) {
+            inFlight.remove(submission.key());
+            onLogged.accept(firstOpen);
+            logged.completeExceptionally(refusal);
+            return logged;
+        }
+        inFlight.put(
+                submission.key(),
+                new InFlight(parts.isEmpty() ? Long.MAX_VALUE : parts.getFirst().firstWindow(), logged));
+        onLogged.accept(firstOpen);
+        append(InputRecord.of(submission, verdict, decisions.now(), parts), logged);
+        return logged;
+    }
+
+    private Verdict verdictOn(Submission submission) {
         EngineSettings settings = node.settings();
         Progress progress = node.view().progress();
         boolean manual = progress.clock() == ClockMode.MANUAL;
@@ -174,55 +203,58 @@ public final class InputLog {
                 manual ? progress.firstOpen() : settings.windowOf(node.view().clusterTime());
         long untilTime =
                 Math.max(settings.startOf(current + settings.futureWindows() + 1), manual ? submission.untilTime() : 0);
-        Verdict verdict = new Verdict(
+        return new Verdict(
                 settings.startOf(progress.firstOpen()),
                 Math.min(untilTime, settings.startOf(EngineSettings.LAST_WINDOW + 1)),
                 submission.note());
-        InputRecord record = InputRecord.of(submission, verdict, decisions.now(), settings);
-        long firstWindow = record.accepted().isEmpty()
-                ? Long.MAX_VALUE
-                : record.accepted().getFirst().window();
-        admission.admit(record.accepted().stream()
-                .map(part -> new WindowCount(part.window(), part.rows().size()))
-                .toList());
+    }
 
-        byte[] bytes = InputRecord.FORMAT.encode(record);
+    /** A record whose append fails stays in flight for good: it may be in the journal, so its window is not sealed. */
+    private void append(InputRecord record, CompletableFuture<Decision> logged) {
+        // The parts, and their encoded copy.
+        long heldBytes = 2 * Backlog.bytesOf(record.accepted());
+        inFlightBytes += heldBytes;
+        byte[] bytes = node.fibers().compute(() -> InputRecord.FORMAT.encode(record));
         int length = bytes.length;
-        CompletableFuture<Decision> logged = journal.append(bytes).thenApply(span -> {
-            inFlight.remove(submission.key());
-            inFlightBytes -= 2L * length;
+        var _ = journal.append(bytes).whenComplete((span, failure) -> {
+            if (failure != null) {
+                logged.completeExceptionally(failure);
+                return;
+            }
+            InFlight done =
+                    Objects.requireNonNull(inFlight.remove(record.decision().key()));
+            inFlightBytes -= heldBytes;
             index(record, span, length);
-            addToBacklog(record);
-            return record.decision();
+            backlog.add(record.accepted());
+            onLogged.accept(done.firstWindow());
+            logged.complete(record.decision());
         });
-        // A record whose append fails stays in flight for good: it may be in the journal, so its window is not sealed.
-        inFlight.put(submission.key(), new InFlight(firstWindow, logged));
-        inFlightBytes += 2L * length;
-        return logged;
     }
 
     private void index(InputRecord record, Span span, int length) {
         decisions.add(record.decision());
         bytesSinceCheckpoint += length;
-        if (record.accepted().isEmpty()) {
-            extents.addExpired(length);
-        }
-        record.accepted()
-                .forEach(part -> extents.add(new Extents.Extent(
-                        part.window(), span, length / record.accepted().size())));
+        index.add(record.accepted(), span, length);
     }
 
-    private void addToBacklog(InputRecord record) {
-        for (InputRecord.WindowRows part : record.accepted()) {
-            if (part.window() > published()) {
-                backlog.add(part.window(), part.rows());
-                onLogged.accept(part.window());
-            }
-        }
+    private List<Rows> inputOf(long window, List<Logged> records) {
+        return decode(records).stream()
+                .flatMap(record -> record.accepted().stream())
+                .filter(part -> part.firstWindow() <= window && window <= part.lastWindow())
+                .flatMap(part -> part.unbundle(node.settings()).stream())
+                .filter(part -> part.firstWindow() == window)
+                .map(Part::rows)
+                .toList();
+    }
+
+    private static List<InputRecord> decode(List<Logged> records) {
+        return records.stream()
+                .map(logged -> InputRecord.FORMAT.decode(logged.bytes()))
+                .toList();
     }
 
     private void requireKept(long window) {
-        if (extents.hasExpired(window)) {
+        if (index.extents().hasExpired(window)) {
             throw EngineException.noLongerKept(window);
         }
     }
@@ -231,5 +263,6 @@ public final class InputLog {
         return node.view().progress().published();
     }
 
+    /** A submission with a verdict, which adds to no window before {@code firstWindow}. */
     private record InFlight(long firstWindow, CompletableFuture<Decision> logged) {}
 }

@@ -16,7 +16,7 @@ public record Span(long start, long end) {
         return (int) position;
     }
 
-    Span covering(Span other) {
+    public Span covering(Span other) {
         return new Span(Math.min(start, other.start), Math.max(end, other.end));
     }
 }

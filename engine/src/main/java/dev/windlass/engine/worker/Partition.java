@@ -140,7 +140,7 @@ final class Partition {
     }
 
     private void noteInput(long window) {
-        preparer.noteInput(window);
+        preparer.noteInput();
         if (window < node.view().progress().firstOpen()) {
             shared.onChange().run();
         }

@@ -8,22 +8,28 @@ import dev.windlass.engine.ingest.Backlog;
 import dev.windlass.engine.loop.PartitionLoop;
 import dev.windlass.engine.loop.WindowLoop;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.WindowCount;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
-/** Hands one partition's input to its windows' loops as it is logged, so that less is left to do when they run. */
+/** Hands one partition's input to the loops of its next windows as it is logged, so that less is left to do when they run. */
 final class Preparer {
+    /** A prepared loop takes memory that nobody counts, and sparse history has a million windows waiting. */
+    private static final int WINDOWS_AHEAD = 16;
+
     private final NodeContext node;
     private final int partition;
     private final Signal work;
     private final NavigableMap<Long, NextPass> nextPasses = new TreeMap<>();
-    private final NavigableSet<Long> grown = new TreeSet<>();
+
+    /** The first windows with input, and how many records each had when it was last prepared. */
+    private List<WindowCount> prepared = List.of();
+
+    private long droppedThrough = Long.MIN_VALUE;
+    private boolean mayHaveWork = true;
 
     /** The loop that will run next in a window, over the batches from {@code firstBatch} on. */
     private record NextPass(PartitionLoop loop, int pass, int firstBatch) {
@@ -38,8 +44,8 @@ final class Preparer {
         this.work = new Signal(node.fibers());
     }
 
-    void noteInput(long window) {
-        grown.add(window);
+    void noteInput() {
+        mayHaveWork = true;
         work.raise();
     }
 
@@ -47,43 +53,55 @@ final class Preparer {
     WindowLoop.Share take(long window, Backlog backlog, CarriedState state) {
         List<Rows> batches = backlog.batches(window);
         NextPass taken = nextPass(window);
-        grown.remove(window);
         nextPasses.put(window, newPass(window, taken.pass() + 1, batches.size()));
         return new WindowLoop.Share(taken.loop(), state, taken.inputFrom(batches));
     }
 
     /** Prepares again, from their start, the windows whose loops were given away and have been rolled back. */
     void restart() {
-        nextPasses.entrySet().stream()
-                .filter(entry -> entry.getValue().pass() > 0)
-                .map(Map.Entry::getKey)
-                .toList()
-                .forEach(window -> {
-                    nextPasses.remove(window);
-                    noteInput(window);
-                });
+        nextPasses.values().removeIf(next -> next.pass() > 0);
+        prepared = List.of();
+        noteInput();
     }
 
     void dropThrough(long window) {
-        grown.headSet(window + 1).clear();
-        nextPasses.headMap(window, true).clear();
+        if (window > droppedThrough) {
+            droppedThrough = window;
+            nextPasses.headMap(window, true).clear();
+            noteInput();
+        }
     }
 
     /** Runs until it is cancelled. {@code cores} keeps the node's preparers from crowding out everything else. */
     void run(Backlog backlog, Permits cores) {
         while (true) {
-            work.await(() -> !grown.isEmpty());
+            work.await(() -> mayHaveWork);
             cores.hold(() -> {
-                List<Runnable> tasks = new ArrayList<>();
-                for (long window : grown) {
-                    NextPass next = nextPass(window);
-                    List<Rows> input = next.inputFrom(backlog.batches(window));
-                    tasks.add(() -> prepare(next.loop(), input));
+                mayHaveWork = false;
+                List<Runnable> tasks = tasksFor(backlog);
+                if (!tasks.isEmpty()) {
+                    node.fibers().compute(1, () -> tasks.forEach(Runnable::run));
                 }
-                grown.clear();
-                node.fibers().compute(1, () -> tasks.forEach(Runnable::run));
             });
         }
+    }
+
+    private List<Runnable> tasksFor(Backlog backlog) {
+        List<WindowCount> ahead = backlog.first(WINDOWS_AHEAD);
+        List<Runnable> tasks = new ArrayList<>();
+        for (WindowCount count : ahead) {
+            if (!prepared.contains(count)) {
+                NextPass next = nextPass(count.window());
+                List<Rows> input = next.inputFrom(backlog.batches(count.window()));
+                tasks.add(() -> prepare(next.loop(), input));
+            }
+        }
+        prepared = ahead;
+        if (!ahead.isEmpty()) {
+            // Input for earlier windows may have pushed prepared ones out.
+            nextPasses.tailMap(ahead.getLast().window(), false).values().removeIf(next -> next.pass() == 0);
+        }
+        return tasks;
     }
 
     private static void prepare(PartitionLoop loop, List<Rows> batches) {

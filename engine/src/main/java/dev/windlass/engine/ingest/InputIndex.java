@@ -1,0 +1,59 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.engine.log.Extents;
+import dev.windlass.engine.log.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds each kept window's input in a journal. Bundled windows have no entry of their own: see {@link Part}. */
+final class InputIndex {
+    /** A bundle counts under its last window, which keeps it in the journal for as long as it is needed. */
+    private final Extents extents = new Extents();
+
+    private final List<Bundles> bundles = new ArrayList<>();
+
+    /** The range of windows that one record has in bundles. Part of the stored format. */
+    record Bundles(long firstWindow, long lastWindow, Span span) {}
+
+    void restore(InputCheckpoint checkpoint) {
+        checkpoint.extents().forEach(extents::add);
+        bundles.addAll(checkpoint.bundles());
+    }
+
+    InputCheckpoint checkpoint(long position, List<Decision> decisions) {
+        return new InputCheckpoint(position, decisions, extents.all(), List.copyOf(bundles));
+    }
+
+    void add(List<Part> parts, Span span, int recordBytes) {
+        if (parts.isEmpty()) {
+            extents.addExpired(recordBytes);
+        }
+        parts.forEach(part -> extents.add(new Extents.Extent(part.lastWindow(), span, recordBytes / parts.size())));
+        parts.stream()
+                .filter(Part::isBundle)
+                .findFirst()
+                .ifPresent(first -> bundles.add(
+                        new Bundles(first.firstWindow(), parts.getLast().lastWindow(), span)));
+    }
+
+    void expireThrough(long window) {
+        extents.expireThrough(window);
+        bundles.removeIf(some -> some.lastWindow() <= window);
+    }
+
+    /** Returns a stretch of the journal that holds all of a window's input. */
+    Span of(long window) {
+        return Stream.concat(
+                        extents.of(window).stream(),
+                        bundles.stream()
+                                .filter(some -> some.firstWindow() <= window && window <= some.lastWindow())
+                                .map(Bundles::span))
+                .reduce(Span::covering)
+                .orElse(new Span(0, 0));
+    }
+
+    Extents extents() {
+        return extents;
+    }
+}

@@ -1,0 +1,103 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.wire.Packed;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A batch's records for one window, or for a range of windows. Part of the stored format.
+ *
+ * <p>Keeping a window apart costs as much as ten records, and a batch of sparse history has one record in each. So only
+ * a batch's first windows get a part of their own. The others stay <em>bundled</em> until their turn is near.
+ */
+record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
+    /** How many windows of a batch get a part of their own, and how many share each later part. */
+    private static final int BUNDLE_WINDOWS = 64;
+
+    /** Returns the records whose times pass a test, in the order of their windows. */
+    static List<Part> split(Rows records, LongPredicate accepted, EngineSettings settings) {
+        long[] windows = windowsOf(records, accepted, settings);
+        if (windows.length == 1
+                && IntStream.range(0, records.size()).allMatch(row -> accepted.test(records.get(row, 0)))) {
+            return List.of(new Part(windows[0], windows[0], records));
+        }
+        int[] partOfRow = new int[records.size()];
+        int[] sizes = new int[partOf(windows.length - 1) + 1];
+        for (int row = 0; row < records.size(); row++) {
+            long time = records.get(row, 0);
+            partOfRow[row] = accepted.test(time) ? partOf(Arrays.binarySearch(windows, settings.windowOf(time))) : -1;
+            if (partOfRow[row] >= 0) {
+                sizes[partOfRow[row]]++;
+            }
+        }
+        List<Part> parts = new ArrayList<>();
+        for (int first = 0; first < windows.length; first = endOfPart(first)) {
+            long lastWindow = windows[Math.min(endOfPart(first), windows.length) - 1];
+            parts.add(new Part(windows[first], lastWindow, new Rows(records.width(), sizes[parts.size()])));
+        }
+        for (int row = 0; row < records.size(); row++) {
+            if (partOfRow[row] >= 0) {
+                parts.get(partOfRow[row]).rows.addCopy(records, row);
+            }
+        }
+        return parts;
+    }
+
+    /** Bundles the later ones among parts of one window each, which are in order. */
+    static List<Part> bundle(List<Part> single) {
+        List<Part> parts = new ArrayList<>();
+        for (int first = 0; first < single.size(); first = endOfPart(first)) {
+            List<Part> some = single.subList(first, Math.min(endOfPart(first), single.size()));
+            Rows rows = new Rows(some.getFirst().rows.width());
+            some.forEach(part -> rows.addRange(part.rows, 0, part.rows.size()));
+            parts.add(new Part(some.getFirst().firstWindow, some.getLast().lastWindow, rows));
+        }
+        return parts;
+    }
+
+    /** Returns the windows of the records whose times pass a test, in order. */
+    static long[] windowsOf(Rows records, LongPredicate accepted, EngineSettings settings) {
+        LongStream.Builder changes = LongStream.builder();
+        long from = 0;
+        long until = 0;
+        for (int row = 0; row < records.size(); row++) {
+            long time = records.get(row, 0);
+            // Neighbours mostly share a window, which saves a division for each.
+            if ((time < from || time >= until) && accepted.test(time)) {
+                long window = settings.windowOf(time);
+                from = settings.startOf(window);
+                until = settings.startOf(window + 1);
+                changes.add(window);
+            }
+        }
+        long[] sorted = changes.build().sorted().toArray();
+        return IntStream.range(0, sorted.length)
+                .filter(index -> index == 0 || sorted[index] != sorted[index - 1])
+                .mapToLong(index -> sorted[index])
+                .toArray();
+    }
+
+    boolean isBundle() {
+        return firstWindow < lastWindow;
+    }
+
+    /** Returns a part for each window. */
+    List<Part> unbundle(EngineSettings settings) {
+        return isBundle() ? split(rows, _ -> true, settings) : List.of(this);
+    }
+
+    /** Returns the part that holds a batch's window of that rank. */
+    private static int partOf(int rank) {
+        return rank < BUNDLE_WINDOWS ? rank : BUNDLE_WINDOWS - 1 + rank / BUNDLE_WINDOWS;
+    }
+
+    private static int endOfPart(int firstRank) {
+        return firstRank + (firstRank < BUNDLE_WINDOWS ? 1 : BUNDLE_WINDOWS);
+    }
+}
