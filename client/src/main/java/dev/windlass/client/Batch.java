@@ -9,7 +9,9 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.json.JsonWriteFeature;
@@ -65,7 +67,9 @@ public final class Batch {
 
     /** Like {@link #of}, with the same verdict, in a form that costs a node less to read. The bytes differ from those. */
     public static Batch compact(String key, List<Link> links) {
-        StringBuilder rows = new StringBuilder();
+        // Other batches get no header: one that is built again after an upgrade must have the same bytes.
+        boolean needsHeader = !links.isEmpty() && looksLikeHeader(links.getFirst());
+        StringBuilder rows = new StringBuilder(needsHeader ? "src,dst,time,kind\n" : "");
         for (Link link : links) {
             appendQuoted(rows, link.src()).append(',');
             appendQuoted(rows, link.dst()).append(',').append(link.time());
@@ -84,6 +88,15 @@ public final class Batch {
             // Half a surrogate pair has no UTF-8, and its link is still owed a verdict.
             return of(key, links);
         }
+    }
+
+    /** A node takes a first row for a header if it has these names, in any order and case. */
+    private static boolean looksLikeHeader(Link link) {
+        return link.kind() != null
+                && Stream.of(link.src(), link.dst(), link.kind())
+                        .map(field -> field.strip().toLowerCase(Locale.ROOT))
+                        .toList()
+                        .containsAll(List.of("src", "dst", "time"));
     }
 
     private static StringBuilder appendQuoted(StringBuilder rows, String text) {

@@ -16,6 +16,15 @@ class BatchTest {
     }
 
     @Test
+    void aFirstLinkThatLooksLikeAHeaderFollowsARealOne() {
+        for (Link link : List.of(new Link("src", "dst", 0, "time"), new Link(" Time", "SRC", 0, "dst "))) {
+            assertThat(new String(Batch.compact("key", List.of(link)).call().body(), UTF_8).lines())
+                    .hasSize(2)
+                    .startsWith("src,dst,time,kind");
+        }
+    }
+
+    @Test
     void halfASurrogatePairNeverBecomesAnotherId() {
         Batch batch = Batch.compact("key", List.of(new Link("\ud83d", "b", 0)));
 

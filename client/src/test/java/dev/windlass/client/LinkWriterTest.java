@@ -73,6 +73,20 @@ class LinkWriterTest {
                 .isEqualTo(written.size());
     }
 
+    @Test
+    void aReusedKeyIsAFailureAndNoVerdict() {
+        LinkWriter writer = new LinkWriter(
+                _ -> {
+                    throw new WindlassException(422, "The key was used for another body", null);
+                },
+                (_, _) -> {});
+        writer.write(new Link("ann", "bob", 0));
+
+        assertThatThrownBy(writer::close).hasMessageContaining("another body");
+        assertThat(writer.accepted()).isZero();
+        assertThat(writer.unconfirmed()).hasSize(1);
+    }
+
     private static List<String> lines(Batch batch) {
         return new String(batch.call().body(), UTF_8).lines().toList();
     }

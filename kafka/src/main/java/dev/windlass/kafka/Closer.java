@@ -22,6 +22,7 @@ final class Closer {
 
     private final WindlassClient client;
     private final Topics topics;
+    private final Commits commits;
     private final Watermark watermark;
     private final String holdName;
 
@@ -34,9 +35,10 @@ final class Closer {
     private long heldWindow = -1;
     private long renewAtNanos = System.nanoTime();
 
-    Closer(SourceSettings settings, WindlassClient client, Topics topics, Status cluster) {
+    Closer(SourceSettings settings, WindlassClient client, Topics topics, Commits commits, Status cluster) {
         this.client = client;
         this.topics = topics;
+        this.commits = commits;
         this.cluster = cluster;
         watermark = new Watermark(settings);
         holdName = holdNameOf(settings.group());
@@ -88,7 +90,7 @@ final class Closer {
     private long firstOpenWindow(Consumer<?, ?> consumer, long waitedNanos) throws InterruptedException {
         long start = System.nanoTime();
         long nowMillis = System.currentTimeMillis();
-        var sightings = topics.sightings(consumer);
+        var sightings = topics.sightings(consumer, commits);
         long lookNanos = System.nanoTime() - start;
         // An unreachable partition makes each look slow, and the others still need their share of the time.
         lookIntervalNanos = Math.max(MIN_LOOK_INTERVAL.toNanos(), lookNanos);

@@ -3,42 +3,105 @@ package dev.windlass.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rejected records to the dead-letter topic, with their reason and origin in headers. For any thread. */
 final class DeadLetters implements AutoCloseable {
-    /** A record near Kafka's limit would not fit with the headers added, and would block its partition for good. */
+    /** With this much of a key, a value and a detail, a letter fits Kafka's default limits. */
     private static final int MAX_PART_BYTES = 256 << 10;
+
+    /** A record, and why it is not in the cluster. */
+    record Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail) {
+        String origin() {
+            return record.topic() + "/" + record.partition() + "/" + record.offset();
+        }
+    }
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
 
     DeadLetters(SourceSettings settings) {
-        producer = new KafkaProducer<>(settings.kafka(), new ByteArraySerializer(), new ByteArraySerializer());
+        Map<String, Object> config = new HashMap<>(settings.kafka());
+        // An offset is committed on the strength of this acknowledgement.
+        config.put(ProducerConfig.ACKS_CONFIG, "all");
+        producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
         topic = settings.deadLetterTopic();
     }
 
-    /** Starts a write. The record's offset must not be committed before it has succeeded. */
-    Future<?> write(ConsumerRecord<byte[], byte[]> record, String reason, String detail) {
-        ProducerRecord<byte[], byte[]> letter =
-                new ProducerRecord<>(topic, clipped(record.key()), clipped(record.value()));
-        String origin = record.topic() + "/" + record.partition() + "/" + record.offset();
-        letter.headers()
-                .add("windlass-reason", reason.getBytes(UTF_8))
-                .add("windlass-detail", detail.getBytes(UTF_8))
-                .add("windlass-origin", origin.getBytes(UTF_8));
-        return producer.send(letter);
+    /**
+     * Returns once Kafka has every letter. Those that are too large for the topic or the producer are cut until they fit.
+     *
+     * @throws RetriableException if Kafka gave no answer, or else {@link KafkaException} naming a letter that it refuses
+     */
+    void write(List<Letter> letters) throws InterruptedException {
+        List<Letter> unwritten = letters;
+        for (int limit = MAX_PART_BYTES; !unwritten.isEmpty(); limit /= 2) {
+            unwritten = writeThoseThatFit(unwritten, limit);
+        }
     }
 
-    private static byte @Nullable [] clipped(byte @Nullable [] part) {
-        return part == null || part.length <= MAX_PART_BYTES ? part : Arrays.copyOf(part, MAX_PART_BYTES);
+    /** Returns the others. */
+    private List<Letter> writeThoseThatFit(List<Letter> letters, int limit) throws InterruptedException {
+        List<Future<RecordMetadata>> writes = letters.stream()
+                .map(letter -> producer.send(encode(letter, limit)))
+                .toList();
+        List<Letter> tooLarge = new ArrayList<>();
+        for (int index = 0; index < letters.size(); index++) {
+            Letter letter = letters.get(index);
+            try {
+                writes.get(index).get();
+            } catch (ExecutionException e) {
+                switch (e.getCause()) {
+                    case RetriableException passing -> throw passing;
+                    case RecordTooLargeException _, RecordBatchTooLargeException _
+                    when limit > 0 -> tooLarge.add(letter);
+                    case null, default ->
+                        throw new KafkaException(
+                                "Record %s is %s (%s), and topic '%s' refuses its dead letter"
+                                        .formatted(letter.origin(), letter.reason(), letter.detail(), topic),
+                                e.getCause());
+                }
+            }
+        }
+        return tooLarge;
+    }
+
+    private ProducerRecord<byte[], byte[]> encode(Letter letter, int limit) {
+        byte[] key = letter.record().key();
+        byte[] value = letter.record().value();
+        byte[] detail = letter.detail().getBytes(UTF_8);
+        ProducerRecord<byte[], byte[]> encoded = new ProducerRecord<>(topic, cut(key, limit), cut(value, limit));
+        encoded.headers()
+                .add("windlass-reason", letter.reason().getBytes(UTF_8))
+                .add("windlass-detail", cut(detail, limit))
+                .add("windlass-origin", letter.origin().getBytes(UTF_8));
+        if (Stream.of(key, value, detail).anyMatch(part -> part != null && part.length > limit)) {
+            encoded.headers().add("windlass-cut", Integer.toString(limit).getBytes(UTF_8));
+        }
+        return encoded;
+    }
+
+    private static byte @Nullable [] cut(byte @Nullable [] part, int limit) {
+        return part == null || part.length <= limit ? part : Arrays.copyOf(part, limit);
     }
 
     @Override

@@ -6,21 +6,21 @@ import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.kafka.DeadLetters.Letter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Takes one intended batch to its end: each record is accepted by the cluster or written as a dead letter. */
-record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) {
+record Delivery(WindlassClient client, LinkParser parser, DeadLetters deadLetters, Status cluster) {
     private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
     private static final int KEY_REUSED = 422;
+    private static final String UNCONFIRMED = "unconfirmed";
 
     /** A timestamp further before its link, such as 0 or one in seconds, does not tell when the record was written. */
     private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
@@ -29,32 +29,27 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Outcome(long[] shownTimes, long accepted, long rejected) {}
 
-    Outcome deliver(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records)
-            throws InterruptedException, ExecutionException {
+    Outcome deliver(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
         List<Link> links = new ArrayList<>();
         List<ConsumerRecord<byte[], byte[]>> origins = new ArrayList<>();
-        List<Invalid> invalid = new ArrayList<>();
+        List<Letter> letters = new ArrayList<>();
         for (ConsumerRecord<byte[], byte[]> record : records) {
             try {
-                links.add(LinkRecords.parse(record));
+                links.add(parse(record));
                 origins.add(record);
             } catch (IllegalArgumentException e) {
-                invalid.add(new Invalid(record, String.valueOf(e.getMessage())));
+                letters.add(new Letter(record, "invalid", String.valueOf(e.getMessage())));
             }
         }
         Verdict verdict = send(intent, links);
-        // Only now, so that an outage of the cluster does not write the same letters at every attempt.
-        List<Future<?>> letters = new ArrayList<>();
-        invalid.forEach(each -> letters.add(deadLetters.write(each.record(), "invalid", each.detail())));
         // Late links count, or the few from fast clocks among them would seem to come in a row.
         BitSet disregarded = new BitSet();
         for (Verdict.Rejection rejection : verdict.rejected()) {
             disregarded.set(rejection.index(), !rejection.reason().equals("late"));
-            letters.add(deadLetters.write(origins.get(rejection.index()), rejection.reason(), rejection.explanation()));
+            letters.add(new Letter(origins.get(rejection.index()), rejection.reason(), rejection.explanation()));
         }
-        for (Future<?> letter : letters) {
-            letter.get();
-        }
+        // Only now, so that an outage of the cluster does not write the same letters at every attempt.
+        deadLetters.write(letters);
         long[] shownTimes = IntStream.range(0, links.size())
                 .filter(index -> !disregarded.get(index))
                 .mapToLong(index -> timeShownBy(links.get(index), origins.get(index)))
@@ -69,7 +64,13 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
         return isKnown ? Math.min(link.time(), written) : link.time();
     }
 
-    private record Invalid(ConsumerRecord<byte[], byte[]> record, String detail) {}
+    private Link parse(ConsumerRecord<byte[], byte[]> record) {
+        if (record.value() == null) {
+            throw new IllegalArgumentException("The record has no value");
+        }
+        return parser.parse(
+                record.value(), record.timestamp() == ConsumerRecord.NO_TIMESTAMP ? null : record.timestamp());
+    }
 
     private Verdict send(Bookmark.Intent intent, List<Link> links) {
         if (links.isEmpty()) {
@@ -87,11 +88,21 @@ record Delivery(WindlassClient client, DeadLetters deadLetters, Status cluster) 
             if (e.status() != KEY_REUSED) {
                 throw e;
             }
-            // The key is random, so the cluster has this very batch, from before Kafka dropped some of its records.
-            LOG.warn(
-                    "Batch {} was sent before compaction or retention changed it. Its dead letters may be missing",
-                    intent.key());
-            return new Verdict(0, List.of());
+            return unconfirmed(intent, links.size());
         }
+    }
+
+    /**
+     * The cluster has judged this batch as it was before Kafka changed it, and tells that verdict only for the old bytes.
+     * Under a new key the links could count twice, so each gets a dead letter.
+     */
+    private static Verdict unconfirmed(Bookmark.Intent intent, int links) {
+        LOG.warn("Batch {} has changed since it was first sent. Its {} links become dead letters", intent.key(), links);
+        String detail = "Its batch has changed since it was first sent, so the cluster may or may not have this link";
+        return new Verdict(
+                0,
+                IntStream.range(0, links)
+                        .mapToObj(index -> new Verdict.Rejection(index, UNCONFIRMED, detail))
+                        .toList());
     }
 }

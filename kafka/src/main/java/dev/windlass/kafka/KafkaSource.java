@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * again, so the cluster counts them once. A member that has lost a partition cannot commit, and so can never send a batch
  * that its successor does not know of.
  *
+ * <p>Kafka may lose or delete records meanwhile: see {@link Position} and {@link LogBreak}.
+ *
  * <p>The source also decides when windows may close: see {@link Watermark}.
  */
 public final class KafkaSource {
@@ -45,14 +48,16 @@ public final class KafkaSource {
 
     private final SourceSettings settings;
     private final WindlassClient client;
+    private final LinkParser parser;
     private final LongAdder accepted = new LongAdder();
     private final LongAdder rejected = new LongAdder();
     private volatile boolean stopping;
 
     /** The source outlasts any outage. The client's patience is only how soon it notices {@link #stop} during one. */
-    public KafkaSource(SourceSettings settings, WindlassClient client) {
+    public KafkaSource(SourceSettings settings, WindlassClient client, LinkParser parser) {
         this.settings = settings;
         this.client = client;
+        this.parser = parser;
     }
 
     /**
@@ -63,11 +68,11 @@ public final class KafkaSource {
     public void run() throws InterruptedException {
         Status cluster = client.status();
         try (Topics topics = new Topics(settings)) {
-            topics.prepare();
-            Closer closer = new Closer(settings, client, topics, cluster);
+            Commits commits = topics.prepare();
+            Closer closer = new Closer(settings, client, topics, commits, cluster);
             try (Consumer<byte[], byte[]> consumer = newConsumer();
                     DeadLetters deadLetters = new DeadLetters(settings)) {
-                Feeds feeds = new Feeds(consumer);
+                Feeds feeds = new Feeds(consumer, topics, commits);
                 consumer.subscribe(List.of(settings.topic()), feeds);
                 try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
                     while (!stopping) {
@@ -75,7 +80,7 @@ public final class KafkaSource {
                             closer.look(consumer);
                             feeds.fetch();
                             settle(feeds);
-                            send(feeds, closer, new Delivery(client, deadLetters, closer.cluster()), senders);
+                            send(feeds, closer, new Delivery(client, parser, deadLetters, closer.cluster()), senders);
                         });
                     }
                 }
@@ -120,14 +125,21 @@ public final class KafkaSource {
                 ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20,
                 ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 4 << 20,
                 ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE,
-                // These two bound how long a crashed member's partitions, and new ones, go unread.
-                ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000,
+                // This bounds how long a new partition goes unread.
                 ConsumerConfig.METADATA_MAX_AGE_CONFIG, 2_000));
+        Object protocol = settings.kafka()
+                .getOrDefault(ConsumerConfig.GROUP_PROTOCOL_CONFIG, ConsumerConfig.DEFAULT_GROUP_PROTOCOL);
+        if (protocol.toString().strip().equalsIgnoreCase(GroupProtocol.CLASSIC.name())) {
+            // This bounds how long a crashed member's partitions go unread. Under the newer protocol, the broker sets
+            // it.
+            config.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
+        }
         config.putAll(settings.kafka());
         // The promises depend on these, so they cannot be overridden.
         config.put(ConsumerConfig.GROUP_ID_CONFIG, settings.group());
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
-        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
@@ -151,7 +163,8 @@ public final class KafkaSource {
         }
     }
 
-    private static void send(Feeds feeds, Closer closer, Delivery delivery, ExecutorService senders) {
+    private static void send(Feeds feeds, Closer closer, Delivery delivery, ExecutorService senders)
+            throws InterruptedException {
         // Those that are furthest behind keep the windows open, so they get the room first.
         feeds.all().stream()
                 .filter(feed -> !closer.isFarAhead(feed))

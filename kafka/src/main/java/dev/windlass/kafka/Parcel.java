@@ -2,7 +2,6 @@ package dev.windlass.kafka;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -41,8 +40,7 @@ final class Parcel {
             return Optional.of(ended.resultNow());
         }
         attempt = null;
-        Throwable cause =
-                ended.exceptionNow() instanceof ExecutionException letter ? letter.getCause() : ended.exceptionNow();
+        Throwable cause = ended.exceptionNow();
         throw cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
     }
 }

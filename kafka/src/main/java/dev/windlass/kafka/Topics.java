@@ -29,7 +29,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 final class Topics implements AutoCloseable {
     static final Duration END_OFFSET_PATIENCE = Duration.ofSeconds(1);
 
-    private static final int FIRST_ANSWER_MILLIS = 15_000;
+    private static final int ANSWER_MILLIS = 15_000;
     private static final long UNREACHABLE = Long.MAX_VALUE;
 
     private final Admin admin;
@@ -40,35 +40,64 @@ final class Topics implements AutoCloseable {
         admin = Admin.create(settings.kafka());
     }
 
-    /** Checks that the topic exists, and creates the dead-letter topic with the brokers' defaults if it does not. */
-    void prepare() throws InterruptedException {
+    /**
+     * Checks that the topic exists, and creates the dead-letter topic with the brokers' defaults if it does not.
+     *
+     * @return the form of this very topic's commits
+     */
+    Commits prepare() throws InterruptedException {
         try {
-            if (!exists(settings.topic())) {
-                throw new KafkaException("Kafka has no topic '" + settings.topic() + "'");
+            String id = idOf(settings.topic())
+                    .orElseThrow(() -> new KafkaException("Kafka has no topic '" + settings.topic() + "'"));
+            if (idOf(settings.deadLetterTopic()).isEmpty()) {
+                create(settings.deadLetterTopic());
             }
-            if (!exists(settings.deadLetterTopic())) {
-                admin.createTopics(
-                                List.of(new NewTopic(settings.deadLetterTopic(), Optional.empty(), Optional.empty())))
-                        .all()
-                        .get();
+            return new Commits(settings.topic(), id, settings.group());
+        } catch (ExecutionException e) {
+            throw new KafkaException("Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e.getCause());
+        }
+    }
+
+    /** Stops the source if its topic has been deleted, whether or not another has taken the name. */
+    void requireSameTopic(Commits commits) throws InterruptedException {
+        try {
+            if (!idOf(commits.topic()).equals(Optional.of(commits.topicId()))) {
+                throw new KafkaException("Topic '" + commits.topic()
+                        + "' was deleted, with any records that had not been delivered."
+                        + " Start the source again to read a new topic of that name from its start");
             }
         } catch (ExecutionException e) {
+            throw e.getCause() instanceof RetriableException passing
+                    ? passing
+                    : new KafkaException("Cannot look up topic '" + commits.topic() + "'", e.getCause());
+        }
+    }
+
+    private void create(String topic) throws InterruptedException, ExecutionException {
+        try {
+            admin.createTopics(List.of(new NewTopic(topic, Optional.empty(), Optional.empty())))
+                    .all()
+                    .get();
+        } catch (ExecutionException e) {
             if (!(e.getCause() instanceof TopicExistsException)) {
-                throw new KafkaException(
-                        "Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e.getCause());
+                throw e;
             }
         }
     }
 
-    private boolean exists(String topic) throws InterruptedException, ExecutionException {
+    private Optional<String> idOf(String topic) throws InterruptedException, ExecutionException {
         try {
-            admin.describeTopics(List.of(topic), new DescribeTopicsOptions().timeoutMs(FIRST_ANSWER_MILLIS))
+            return admin
+                    .describeTopics(List.of(topic), new DescribeTopicsOptions().timeoutMs(ANSWER_MILLIS))
                     .allTopicNames()
-                    .get();
-            return true;
+                    .get()
+                    .values()
+                    .stream()
+                    .map(description -> description.topicId().toString())
+                    .findFirst();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof UnknownTopicOrPartitionException) {
-                return false;
+                return Optional.empty();
             }
             throw e;
         }
@@ -78,23 +107,27 @@ final class Topics implements AutoCloseable {
      * Returns where every partition stands. The ends are read after the bookmarks, so a link that was written before one
      * that is already in the cluster is never overlooked.
      */
-    List<Watermark.Sighting> sightings(Consumer<?, ?> consumer) throws InterruptedException {
+    List<Watermark.Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
+        requireSameTopic(commits);
         Set<TopicPartition> partitions = consumer.partitionsFor(settings.topic()).stream()
                 .map(info -> new TopicPartition(info.topic(), info.partition()))
                 .collect(Collectors.toSet());
-        Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(partitions);
+        Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(partitions);
         // With the default isolation, a partition with a transaction still open has not caught up.
         ListOffsetsResult ends = admin.listOffsets(
                 partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.latest())),
                 new ListOffsetsOptions().timeoutMs((int) END_OFFSET_PATIENCE.toMillis()));
         List<Watermark.Sighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {
-            OffsetAndMetadata commit = commits.get(partition);
-            Bookmark bookmark = commit == null ? Bookmark.at(0) : Bookmark.of(commit);
+            OffsetAndMetadata commit = found.get(partition);
+            Bookmark bookmark = commit == null
+                    ? Bookmark.at(0)
+                    : commits.read(commit).orElseGet(() -> Bookmark.at(commit.offset()));
             long end = endOf(ends.partitionResult(partition));
             boolean sending = !bookmark.intents().isEmpty() && end != UNREACHABLE;
+            // A bookmark past the end means a truncation, after which any record may be new.
             sightings.add(new Watermark.Sighting(
-                    partition.partition(), bookmark.offset(), bookmark.time(), bookmark.offset() >= end, sending));
+                    partition.partition(), bookmark.offset(), bookmark.time(), bookmark.offset() == end, sending));
         }
         return sightings;
     }

@@ -5,89 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Batch;
-import dev.windlass.client.ClientOptions;
 import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.Callable;
-import java.util.concurrent.FutureTask;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.Timeout;
 
-/** Runs sources between a real broker and a model of the cluster. */
-@Timeout(120)
-class KafkaSourceTest {
-    private static final int PARTITIONS = 3;
-    private static final Duration NEVER = Duration.ofHours(1);
-
-    @AutoClose
-    private static Broker broker;
-
-    private static Map<String, Object> kafka;
-
-    @AutoClose
-    private ModelCluster cluster;
-
-    @AutoClose
-    private Admin admin;
-
-    @AutoClose
-    private KafkaProducer<String, String> producer;
-
-    private final List<Running> sources = new ArrayList<>();
-    private String topic;
-
-    private record Running(KafkaSource source, FutureTask<Void> task) {
-        void stop() throws Exception {
-            source.stop();
-            task.get();
-        }
-    }
-
-    @BeforeAll
-    static void startBroker() throws Exception {
-        broker = new Broker();
-        kafka = Map.of("bootstrap.servers", broker.bootstrapServers(), "heartbeat.interval.ms", 100);
-    }
-
-    @BeforeEach
-    void createTopic(TestInfo test) throws Exception {
-        topic = test.getTestMethod().orElseThrow().getName();
-        cluster = new ModelCluster();
-        admin = Admin.create(kafka);
-        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 1)))
-                .all()
-                .get();
-        producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer());
-        producer.partitionsFor(topic);
-    }
-
-    @AfterEach
-    void stopSources() throws Exception {
-        for (Running running : sources) {
-            running.stop();
-        }
-    }
-
+/** Each link counts once, and windows close in time, while Kafka keeps its records. */
+class KafkaSourceTest extends SourceFixture {
     @Test
     void aBatchWhoseReplyWasLostCountsOnceThoughMoreRecordsHaveArrived() throws Exception {
         cluster.losesReply = () -> true;
@@ -132,11 +62,7 @@ class KafkaSourceTest {
             client.send(Batch.of("kafka-1", List.of(new Link("0", "hub", 0), new Link("1", "hub", 0)))
                     .acceptedUntil(1));
         }
-        admin.alterConsumerGroupOffsets(
-                        topic,
-                        Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0, "windlass 1 0 0 kafka-1 2")))
-                .all()
-                .get();
+        commit(0, "windlass 1 0 0 kafka-1 2");
 
         start(NEVER, NEVER);
 
@@ -288,10 +214,61 @@ class KafkaSourceTest {
     }
 
     @Test
+    void aPartitionThatIsAddedIsReadFromItsStart() throws Exception {
+        produce(0, 0, 5, 0);
+        start(NEVER, NEVER);
+        await(() -> committedOffsets() == 5);
+
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
+                .all()
+                .get();
+        produce(PARTITIONS, 5, 10, 0);
+
+        await(() -> committedOffsets() == 10);
+        assertThat(cluster.accepted()).isEqualTo(ids(10));
+    }
+
+    @Test
+    void anAbortedTransactionIsPassedOver() throws Exception {
+        try (KafkaProducer<String, String> aborting = openTransactionWith(link(9, 0))) {
+            produce(1, 0, 2, 0);
+            start(NEVER, NEVER);
+            aborting.abortTransaction();
+        }
+
+        await(() -> committedOffsets() == 4);
+        assertThat(cluster.accepted()).isEqualTo(ids(2));
+    }
+
+    @Test
+    void aLinkThatLooksLikeAHeaderIsALink() throws Exception {
+        producer.send(new ProducerRecord<>(topic, 0, null, "{\"src\":\"src\",\"dst\":\"dst\",\"kind\":\"time\"}"))
+                .get();
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 1);
+        assertThat(cluster.accepted()).containsExactly("src");
+    }
+
+    @Test
+    void aBatchThatTheSecondReleaseLeftUnfinishedCountsOnce() throws Exception {
+        produce(0, 0, 5, 0);
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            client.send(Batch.ofCsv("kafka-csv-1", "\"1\",\"hub\",0\n\"2\",\"hub\",0\n".getBytes(UTF_8)));
+        }
+        commit(1, "windlass 2 0 0 kafka-csv-1 3 kafka-csv-2 4");
+
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 5);
+        assertThat(cluster.accepted()).containsExactlyInAnyOrder("1", "2", "3", "4");
+    }
+
+    @Test
     void aMissingTopicIsNamed() {
         topic = "mistyped";
         try (WindlassClient client = new WindlassClient(cluster.url())) {
-            assertThatThrownBy(new KafkaSource(settings(NEVER, NEVER), client)::run)
+            assertThatThrownBy(new KafkaSource(settings(NEVER, NEVER), client, SourceFixture::parse)::run)
                     .hasMessage("Kafka has no topic 'mistyped'");
         }
     }
@@ -299,94 +276,5 @@ class KafkaSourceTest {
     private void assertThatWindowsCloseUpTo(long firstOpenWindow, long records) throws Exception {
         await(() -> committedOffsets() == records && cluster.firstOpenWindow() >= firstOpenWindow);
         assertThat(cluster.firstOpenWindow()).isEqualTo(firstOpenWindow);
-    }
-
-    private SourceSettings settings(Duration idleAfter, Duration maxHold) {
-        return new SourceSettings(kafka, topic, topic, topic + "-rejected", Duration.ZERO, idleAfter, maxHold, false);
-    }
-
-    private Running start(Duration idleAfter, Duration maxHold) {
-        WindlassClient client = new WindlassClient(
-                List.of(cluster.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
-        KafkaSource source = new KafkaSource(settings(idleAfter, maxHold), client);
-        FutureTask<Void> task = new FutureTask<>(() -> {
-            try (client) {
-                source.run();
-                return null;
-            }
-        });
-        Thread.ofPlatform().start(task);
-        sources.add(new Running(source, task));
-        return sources.getLast();
-    }
-
-    /** Until the transaction ends, partition 1 has a record that no consumer can read. */
-    private KafkaProducer<String, String> openTransactionWith(String value) throws Exception {
-        KafkaProducer<String, String> transactional = new KafkaProducer<>(
-                Map.of("bootstrap.servers", broker.bootstrapServers(), "transactional.id", topic),
-                new StringSerializer(),
-                new StringSerializer());
-        transactional.initTransactions();
-        transactional.beginTransaction();
-        transactional.send(new ProducerRecord<>(topic, 1, null, value)).get();
-        return transactional;
-    }
-
-    private void produce(int partition, int fromId, int toId, long time) {
-        for (int id = fromId; id < toId; id++) {
-            var _ = producer.send(new ProducerRecord<>(topic, partition, null, link(id, time)));
-        }
-        producer.flush();
-    }
-
-    private static String link(int id, long time) {
-        return "{\"src\": " + id + ", \"dst\": \"hub\", \"time\": " + time + "}";
-    }
-
-    private static List<String> ids(int count) {
-        return IntStream.range(0, count).mapToObj(Integer::toString).toList();
-    }
-
-    private long committedOffsets() throws Exception {
-        return admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get().values().stream()
-                .mapToLong(OffsetAndMetadata::offset)
-                .sum();
-    }
-
-    private List<String> deadLetters(int count) {
-        List<String> letters = new ArrayList<>();
-        try (KafkaConsumer<String, String> consumer =
-                new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
-            consumer.assign(List.of(new TopicPartition(topic + "-rejected", 0)));
-            consumer.seekToBeginning(consumer.assignment());
-            while (letters.size() < count) {
-                consumer.poll(Duration.ofMillis(100))
-                        .forEach(letter -> letters.add(String.join(
-                                " ",
-                                new String(
-                                        letter.headers()
-                                                .lastHeader("windlass-reason")
-                                                .value(),
-                                        UTF_8),
-                                new String(
-                                        letter.headers()
-                                                .lastHeader("windlass-origin")
-                                                .value(),
-                                        UTF_8),
-                                letter.value())));
-            }
-        }
-        return letters;
-    }
-
-    private void await(Callable<Boolean> condition) throws Exception {
-        while (!condition.call()) {
-            for (Running running : sources) {
-                if (running.task().isDone()) {
-                    running.task().get();
-                }
-            }
-            Thread.sleep(20);
-        }
     }
 }

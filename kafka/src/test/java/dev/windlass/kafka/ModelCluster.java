@@ -26,6 +26,9 @@ final class ModelCluster implements AutoCloseable {
 
     volatile BooleanSupplier losesReply = () -> false;
 
+    /** Unless a test expects it, a key with another body never gets an answer, so that the test fails. */
+    volatile boolean answersReusedKeys;
+
     private final HttpServer server;
     private final Map<String, Decided> decided = new HashMap<>();
     private final List<String> accepted = new ArrayList<>();
@@ -68,13 +71,20 @@ final class ModelCluster implements AutoCloseable {
         String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
         switch (exchange.getRequestURI().getPath()) {
             case "/v1/links" -> {
+                if (body.matches("(?s)\"src\",\"dst\",\\d+,\"time\"\n.*")) {
+                    reply(exchange, 400, Map.of("detail", "The header is in the wrong order"));
+                    return;
+                }
                 String query = exchange.getRequestURI().getQuery();
                 long until = query == null ? Long.MAX_VALUE : Long.parseLong(query.replace("until=", ""));
                 Decided first = decided.computeIfAbsent(
                         exchange.getRequestHeaders().getFirst("Idempotency-Key"),
                         _ -> new Decided(body, decide(body, until)));
-                // A key with another body never gets an answer, so that the test fails.
-                reply(exchange, !first.body().equals(body) || losesReply.getAsBoolean() ? 503 : 200, first.verdict());
+                if (first.body().equals(body)) {
+                    reply(exchange, losesReply.getAsBoolean() ? 503 : 200, first.verdict());
+                } else {
+                    reply(exchange, answersReusedKeys ? 422 : 503, Map.of());
+                }
             }
             case "/v1/watermark" -> {
                 firstOpenWindow = Math.max(
@@ -108,7 +118,10 @@ final class ModelCluster implements AutoCloseable {
 
     private Object decide(String body, long until) {
         List<Object> rejected = new ArrayList<>();
-        List<String[]> links = body.lines().map(ModelCluster::srcAndTime).toList();
+        List<String[]> links = body.lines()
+                .dropWhile("src,dst,time,kind"::equals)
+                .map(ModelCluster::srcAndTime)
+                .toList();
         for (int index = 0; index < links.size(); index++) {
             long time = Long.parseLong(links.get(index)[1]);
             if (time < firstOpenWindow() * WINDOW_MILLIS || time >= until) {

@@ -1,7 +1,6 @@
 package dev.windlass.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Status;
 import dev.windlass.kafka.Bookmark.Intent;
@@ -9,7 +8,6 @@ import dev.windlass.kafka.Watermark.Sighting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
 /** Windows last 10 s, the grace is 1 s, a partition is idle after 5 s, and the longest hold is 60 s. */
@@ -77,24 +75,11 @@ class WatermarkTest {
 
     @Test
     void oneLinkFromAFastClockDoesNotMoveAPartitionsTime() {
-        assertThat(Bookmark.at(0).intending(Intent.until(3)).settling(5, 900, 6).time())
+        assertThat(Bookmark.at(0)
+                        .intending(Intent.until(Position.at(3)))
+                        .settling(5, 900, 6)
+                        .time())
                 .isEqualTo(6);
-    }
-
-    @Test
-    void aBookmarkSurvivesACommitAndANewerFormatIsRefused() {
-        Bookmark bookmark = Bookmark.at(3)
-                .intending(Intent.until(5))
-                .settling(7, 8)
-                .intending(Intent.until(9))
-                .intending(Intent.until(12));
-
-        assertThat(Bookmark.of(bookmark.toCommit())).isEqualTo(bookmark);
-        assertThat(Bookmark.of(new OffsetAndMetadata(4))).isEqualTo(Bookmark.at(4));
-        assertThat(Bookmark.of(new OffsetAndMetadata(4, "windlass 1 5 6 kafka-1 9")))
-                .isEqualTo(new Bookmark(4, 5, 6, List.of(new Intent("kafka-1", 9))));
-        assertThatThrownBy(() -> Bookmark.of(new OffsetAndMetadata(4, "windlass 3 x")))
-                .hasMessageContaining("newer");
     }
 
     private static Watermark watermark(boolean live) {

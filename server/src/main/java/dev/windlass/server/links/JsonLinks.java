@@ -8,7 +8,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** Reads one JSON object from each line. Lines are parsed apart, so that a bad one spoils one link only. */
-final class JsonLinks {
+public final class JsonLinks {
     private @Nullable AccountId src;
     private @Nullable AccountId dst;
     private @Nullable Long time;
@@ -28,20 +28,34 @@ final class JsonLinks {
                 position++;
             }
             try {
-                JsonLinks line = new JsonLinks();
-                Json.readObject(body, lineStart, position - lineStart, line::readField);
-                Link.FORMAT.write(line.link(), batch.rows());
+                Link.FORMAT.write(read(body, lineStart, position, null), batch.rows());
             } catch (IllegalArgumentException e) {
                 batch.addInvalid(e);
             }
         }
     }
 
+    /**
+     * Reads a text that holds one link, on any number of lines.
+     *
+     * @param defaultTime the time of a link that has none
+     * @throws IllegalArgumentException if it is not a valid link, with a message that a user can be shown
+     */
+    public static Link readOne(byte[] text, @Nullable Long defaultTime) {
+        return read(text, Encoding.textStart(text), text.length, defaultTime);
+    }
+
+    private static Link read(byte[] text, int start, int end, @Nullable Long defaultTime) {
+        JsonLinks fields = new JsonLinks();
+        Json.readObject(text, start, end - start, fields::readField);
+        return fields.link(defaultTime);
+    }
+
     private void readField(String name, JsonParser value) {
         switch (name) {
             case "src" -> src = JsonValues.account(name, value);
             case "dst" -> dst = JsonValues.account(name, value);
-            case "time" -> time = JsonValues.time(name, value);
+            case "time" -> time = value.currentToken() == JsonToken.VALUE_NULL ? null : JsonValues.time(name, value);
             case "kind" -> kind = value.currentToken() == JsonToken.VALUE_NULL ? "" : JsonValues.text(name, value);
             default -> {
                 if (Deletions.isOperation(name) && value.currentToken() == JsonToken.VALUE_STRING) {
@@ -51,8 +65,9 @@ final class JsonLinks {
         }
     }
 
-    private Link link() {
-        return new Link(required("src", src), required("dst", dst), required("time", time), kind);
+    private Link link(@Nullable Long defaultTime) {
+        return new Link(
+                required("src", src), required("dst", dst), required("time", time == null ? defaultTime : time), kind);
     }
 
     private static <T> T required(String name, @Nullable T value) {

@@ -1,9 +1,11 @@
 package dev.windlass.server.remote;
 
+import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.KafkaSource;
 import dev.windlass.kafka.SourceSettings;
 import dev.windlass.server.CommandFailure;
+import dev.windlass.server.links.JsonLinks;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -85,7 +87,7 @@ public final class KafkaCommand extends RemoteCommand {
     int run(WindlassClient client) throws InterruptedException {
         // Kafka's clients log every setting, and every failed attempt to connect.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
-        KafkaSource source = new KafkaSource(settings(), client);
+        KafkaSource source = new KafkaSource(settings(), client, KafkaCommand::parse);
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         // Leaving the group properly hands the partitions on at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -106,6 +108,17 @@ public final class KafkaCommand extends RemoteCommand {
         } finally {
             ended.complete(true);
         }
+    }
+
+    /** Reads a record with the code that reads a line over HTTP, so that the two can never differ in what they accept. */
+    static Link parse(byte[] value, @Nullable Long timestamp) {
+        var link = JsonLinks.readOne(value, timestamp);
+        // A batch that is sent again must have the same bytes, and those have no field for a missing kind.
+        return new Link(
+                link.src().toString(),
+                link.dst().toString(),
+                link.time(),
+                link.kind().isEmpty() ? null : link.kind());
     }
 
     private SourceSettings settings() {

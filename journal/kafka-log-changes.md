@@ -1,0 +1,65 @@
+# When a Kafka offset comes to mean another record
+
+**Problem.** A bookmark named its place and its batches by offsets alone, and the consumer ran with
+`auto.offset.reset=earliest`. Both assume that a log only grows. The tests now stop a real broker, cut the end off a segment
+and start it again. Release 0.2.0 then lost the new records at the reused offsets in two ways. Inside an unfinished batch they
+were sent under the old key, and the 422 was taken to mean "already delivered". Before the committed offset they were never
+read. Retention that overtook the reader and a recreated topic were silent too. Nine of the eleven tests in `ChangedLogTest`
+failed on that code.
+
+## Telling new records from old
+
+| Option | Verdict |
+|---|---|
+| A hash of each batch in its intent | Says that a batch changed, which the 422 says already, but not where. Says nothing of a cut before the bookmark. |
+| A hash of the last record, read back at each start | Compaction and retention remove that record too, and it gives no place to go back to. |
+| Stop at every sign of a change | Safe, but a power cut on a broker would need an operator, who has less to go on than the source. |
+| Leader epochs | Chosen. Kafka has them for this purpose, and they give the exact offset. |
+
+The commit carries the epoch of the record before its offset, and each intent that of its last record. The reset policy is
+`none`. There are then three signs of a truncation, by where the cut lies:
+
+- Before the place that was read to: the consumer checks the epoch with the broker, and throws with the offset of the cut.
+- Inside a predecessor's unfinished batches: a record there has a later epoch than the intent.
+- The same on a quiet partition: the log ends inside the intent. Without this sign the batch would wait for ever, and hold its
+  window. The consumer's lag is only the trigger, since a new leader's high watermark can briefly be lower. The end offset decides.
+
+I first planned to replace the last two by one probe: seek to the end of the intents, let the consumer check that, and seek
+back. I dropped it unbuilt, because a partition can be cut between the probe and the read, and because the probe needs a
+leader, which is just what a partition lacks before an unclean election.
+
+A running source may hold the only copies of lost records, and the usual reason that retention overtakes it is a long outage
+of the cluster. So a feed that meets a break first delivers what it holds, and only then goes back or stops.
+
+## What a 422 means
+
+The cluster has judged that key with other bytes, and its verdict cannot be had. The records that are left were probably
+accepted, but some may have been rejected, and under a commit with no epochs they may be new.
+
+| Option | Why not |
+|---|---|
+| Count them as delivered | The fault. |
+| Send them under a new key | They count twice in `links`, or get a letter that says `late` although they are in. |
+| Stop | An operator can only choose between the two above, and all partitions wait meanwhile. |
+
+They get dead letters with a reason of their own, `unconfirmed`. A batch that is cut short keeps its key, so if the cluster
+never saw it, it gets an ordinary verdict.
+
+## A recreated topic
+
+Epochs start again in a new topic, and a consumer follows the name. So commits hold the topic's id, and the source looks the
+id up before each commit. Since nothing is sent before it is committed, no record of the new topic is sent from an old offset.
+That costs a call to the broker for each commit. The source stops instead of starting over, because the old topic's unread
+records are gone and someone should know.
+
+## One JSON parser
+
+The source had a parser of its own, which took repeated fields, integers over 64 bits, numbers as kinds and UTF-16. Passing
+values to the cluster untouched would have removed it, but the source needs each link's time for its watermark and must add a
+missing one, so a second parser would have stayed, and nodes would read JSON in place of the cheaper CSV. The source now takes
+a `LinkParser`, and the command gives it the code that reads a line over HTTP.
+
+## Dead letters
+
+A fixed cut at 256 KiB assumed the default limits. Reading the topic's limit needs another permission, and says nothing of
+the producer's own limit or of compression. Halving the cut after each refusal needs neither.

@@ -1,0 +1,75 @@
+package dev.windlass.kafka;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * Writes bookmarks as commits of one topic, and reads them. A commit's offset and leader epoch are the bookmark's
+ * position, and its metadata is a line of words:
+ *
+ * <pre>
+ * windlass 3 TOPIC_ID OFFSET TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
+ * windlass 2 TIME LAST_TIME [KEY END_OFFSET]...
+ * windlass 1 TIME LAST_TIME [KEY END_OFFSET]
+ * </pre>
+ *
+ * @param topicId tells the topic from others that have had its name
+ */
+record Commits(String topic, String topicId, String group) {
+    private static final String MARK = "windlass";
+    private static final String VERSION = "3";
+
+    OffsetAndMetadata write(Bookmark bookmark) {
+        StringJoiner words = new StringJoiner(" ").add(MARK).add(VERSION).add(topicId);
+        words.add(bookmark.offset() + " " + bookmark.time() + " " + bookmark.lastTime());
+        for (Bookmark.Intent intent : bookmark.intents()) {
+            words.add(intent.key() + " " + intent.end().offset() + " "
+                    + intent.end().epoch());
+        }
+        return bookmark.position().with(words.toString());
+    }
+
+    /** Returns the bookmark, or nothing if another program set the offset, with or without the old metadata. */
+    Optional<Bookmark> read(OffsetAndMetadata commit) {
+        List<String> words = List.of(commit.metadata().split(" ", -1));
+        if (!words.getFirst().equals(MARK) || words.size() == 1) {
+            return Optional.empty();
+        }
+        return switch (words.get(1)) {
+            case "1", "2" -> Optional.of(bookmark(commit, words.subList(2, words.size()), /* hasEpochs= */ false));
+            case VERSION -> {
+                if (Long.parseLong(words.get(3)) != commit.offset()) {
+                    yield Optional.empty();
+                }
+                if (!words.get(2).equals(topicId)) {
+                    throw new KafkaException(
+                            "The group's offsets are from another topic named '%s', so they do not tell what has been read of this one. To read it all: %s"
+                                    .formatted(topic, resetCommand(topic, "--to-earliest")));
+                }
+                yield Optional.of(bookmark(commit, words.subList(4, words.size()), /* hasEpochs= */ true));
+            }
+            default ->
+                throw new KafkaException(
+                        "The group's offsets are in format " + words.get(1) + ", which needs a newer Windlass");
+        };
+    }
+
+    /** Tells an operator how to move the offsets of {@code TOPIC} or {@code TOPIC:PARTITION}. */
+    String resetCommand(String scope, String target) {
+        return "stop the group's sources, and run kafka-consumer-groups.sh with --group %s --topic %s --reset-offsets %s --execute"
+                .formatted(group, scope, target);
+    }
+
+    private static Bookmark bookmark(OffsetAndMetadata commit, List<String> words, boolean hasEpochs) {
+        List<Bookmark.Intent> intents = new ArrayList<>();
+        for (int word = 2; word < words.size(); word += hasEpochs ? 3 : 2) {
+            int epoch = hasEpochs ? Integer.parseInt(words.get(word + 2)) : Position.NO_EPOCH;
+            intents.add(new Bookmark.Intent(words.get(word), new Position(Long.parseLong(words.get(word + 1)), epoch)));
+        }
+        return new Bookmark(Position.of(commit), Long.parseLong(words.get(0)), Long.parseLong(words.get(1)), intents);
+    }
+}

@@ -1,0 +1,222 @@
+package dev.windlass.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.client.Batch;
+import dev.windlass.client.Link;
+import dev.windlass.client.WindlassClient;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Kafka loses, replaces or deletes records. Each that it still has is accepted, dead-lettered or named in a stop. */
+class ChangedLogTest extends SourceFixture {
+    @BeforeEach
+    void answerReusedKeys() {
+        cluster.answersReusedKeys = true;
+    }
+
+    @Test
+    void newRecordsAtTheOffsetsOfAnUnfinishedBatchAreAccepted() throws Exception {
+        produce(0, 0, 100, 0);
+        readUpTo(100);
+        produce(0, 100, 200, 0);
+        leaveUnfinished(200);
+
+        broker.truncate(topic, 100);
+        produce(0, 200, 300, 0);
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 200);
+        assertThat(cluster.accepted()).isEqualTo(ids(300));
+    }
+
+    @Test
+    void newRecordsBeforeTheBookmarkAreAccepted() throws Exception {
+        produce(0, 0, 100, 0);
+        produce(0, 100, 200, 0);
+        readUpTo(200);
+
+        broker.truncate(topic, 100);
+        produce(0, 200, 350, 0);
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 250);
+        assertThat(cluster.accepted()).isEqualTo(ids(350));
+    }
+
+    @Test
+    void aRunningSourceDeliversWhatItHoldsOfALostTailAndThenTheNewRecords() throws Exception {
+        produce(0, 0, 100, 0);
+        start(NEVER, NEVER);
+        await(() -> committedOffsets() == 100);
+        cluster.losesReply = () -> true;
+        produce(0, 100, 200, 0);
+        await(() -> cluster.accepted().size() > 100);
+
+        broker.truncate(topic, 100);
+        int held = cluster.accepted().size();
+        produce(0, 200, 350, 0);
+        cluster.losesReply = () -> false;
+
+        await(() -> committedOffsets() == 250);
+        assertThat(cluster.accepted())
+                .doesNotHaveDuplicates()
+                .startsWith(ids(held).toArray(String[]::new))
+                .containsAll(ids(350).subList(200, 350));
+    }
+
+    @Test
+    void whatIsLeftOfAnUnfinishedBatchIsNamedThoughNoNewRecordComes() throws Exception {
+        produce(0, 0, 2, 0);
+        produce(0, 2, 5, 0);
+        leaveUnfinished(5);
+
+        broker.truncate(topic, 2);
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 2);
+        assertThat(deadLetters(2)).containsExactly(unconfirmed(0, 0), unconfirmed(1, 1));
+        produce(0, 5, 7, 0);
+        await(() -> committedOffsets() == 4);
+        assertThat(cluster.accepted()).isEqualTo(ids(7));
+    }
+
+    /** Compaction has the same effect, and so has a truncation under a commit with no epochs. */
+    @Test
+    void theRecordsOfABatchWhoseKeyHasAnotherBodyBecomeDeadLetters() throws Exception {
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            client.send(Batch.compact("kafka-csv-1", List.of(new Link("0", "hub", 0))));
+        }
+        produce(0, 1, 4, 0);
+        commit(0, "windlass 2 0 0 kafka-csv-1 2");
+
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 3);
+        assertThat(deadLetters(2)).containsExactly(unconfirmed(0, 1), unconfirmed(1, 2));
+        assertThat(cluster.accepted()).containsExactly("0", "3");
+    }
+
+    @Test
+    void recordsThatRetentionDeletedUnreadAreNamedUntilTheOffsetIsReset() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        produce(0, 10, 30, 0);
+        deleteBefore(25);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatItStops(start(NEVER, NEVER))
+                    .hasMessageContainingAll(topic + "/0", "offsets 10 to 24", "--to-offset 25");
+        }
+
+        commit(25, "");
+        readUpTo(30);
+        assertThat(cluster.accepted())
+                .isEqualTo(Stream.concat(ids(10).stream(), ids(30).stream().skip(25))
+                        .toList());
+    }
+
+    @Test
+    void recordsDeletedBeforeTheGroupBeganAreNoFault() throws Exception {
+        produce(0, 0, 10, 0);
+        deleteBefore(8);
+
+        readUpTo(10);
+
+        assertThat(cluster.accepted()).containsExactly("8", "9");
+    }
+
+    @Test
+    void aBookmarkPastTheEndThatHasNoEpochIsNamed() throws Exception {
+        produce(0, 0, 10, 0);
+        commit(20, "windlass 2 0 0");
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll(topic + "/0", "offset 20", "ends at 10");
+        assertThat(cluster.accepted()).isEmpty();
+    }
+
+    @Test
+    void anOffsetThatAToolMovedDropsTheBatchesInItsMetadata() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        produce(0, 10, 20, 0);
+        leaveUnfinished(20);
+        commit(5, firstCommit().metadata());
+
+        readUpTo(20);
+
+        assertThat(cluster.accepted().stream().skip(20)).containsExactlyElementsOf(ids(20).subList(5, 20));
+    }
+
+    @Test
+    void aTopicThatIsCreatedAgainStopsTheSourceAndIsThenReadFromItsStart() throws Exception {
+        produce(0, 0, 10, 0);
+        Running first = start(NEVER, NEVER);
+        await(() -> committedOffsets() == 10);
+
+        recreateTopic();
+        produce(0, 10, 30, 0);
+
+        assertThatItStops(first).hasMessageContainingAll(topic, "was deleted");
+        assertThat(cluster.accepted()).isEqualTo(ids(10));
+        readUpTo(20);
+        assertThat(cluster.accepted()).isEqualTo(ids(30));
+    }
+
+    @Test
+    void aBookmarkFromAnotherTopicOfThatNameIsRefused() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        OffsetAndMetadata old = firstCommit();
+        recreateTopic();
+        produce(0, 10, 30, 0);
+        commit(old.offset(), old.metadata());
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("another topic", "--reset-offsets");
+        assertThat(cluster.accepted()).isEqualTo(ids(10));
+    }
+
+    private void readUpTo(long offset) throws Exception {
+        Running running = start(NEVER, NEVER);
+        await(() -> committedOffsets() == offset);
+        running.stop();
+    }
+
+    /** Stops a source whose last batch the cluster has accepted, before it has heard so. */
+    private void leaveUnfinished(int accepted) throws Exception {
+        cluster.losesReply = () -> true;
+        Running running = start(NEVER, NEVER);
+        await(() -> cluster.accepted().size() == accepted);
+        running.stop();
+        cluster.losesReply = () -> false;
+    }
+
+    private String unconfirmed(long offset, int id) {
+        return "unconfirmed " + topic + "/0/" + offset + " " + link(id, 0);
+    }
+
+    private OffsetAndMetadata firstCommit() throws Exception {
+        return admin.listConsumerGroupOffsets(topic)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition(topic, 0));
+    }
+
+    private void deleteBefore(long offset) throws Exception {
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+                .all()
+                .get();
+    }
+
+    private void recreateTopic() throws Exception {
+        producer.close();
+        admin.deleteTopics(List.of(topic)).all().get();
+        createTopicAndProducer();
+    }
+}

@@ -1,0 +1,227 @@
+package dev.windlass.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.client.ClientOptions;
+import dev.windlass.client.Link;
+import dev.windlass.client.WindlassClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs sources between a real broker and a model of the cluster. Each test has its own topic and group. */
+@Timeout(120)
+abstract class SourceFixture {
+    static final int PARTITIONS = 3;
+    static final Duration NEVER = Duration.ofHours(1);
+
+    @AutoClose
+    static Broker broker;
+
+    @AutoClose
+    ModelCluster cluster;
+
+    @AutoClose
+    Admin admin;
+
+    @AutoClose
+    KafkaProducer<String, String> producer;
+
+    final List<Running> sources = new ArrayList<>();
+    final Map<String, Object> kafka = new HashMap<>();
+    String topic;
+
+    record Running(KafkaSource source, FutureTask<Void> task) {
+        void stop() throws Exception {
+            source.stop();
+            task.get();
+        }
+    }
+
+    @BeforeAll
+    static void startBroker() throws Exception {
+        broker = new Broker();
+    }
+
+    Map<String, Object> groupSettings() {
+        return Map.of("heartbeat.interval.ms", 100);
+    }
+
+    @BeforeEach
+    void createTopic(TestInfo test) throws Exception {
+        topic = test.getTestMethod().orElseThrow().getName();
+        kafka.put("bootstrap.servers", broker.bootstrapServers());
+        kafka.putAll(groupSettings());
+        cluster = new ModelCluster();
+        admin = Admin.create(kafka);
+        createTopicAndProducer();
+    }
+
+    void createTopicAndProducer() throws Exception {
+        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 1)))
+                .all()
+                .get();
+        producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer());
+        producer.partitionsFor(topic);
+    }
+
+    @AfterEach
+    void stopSources() throws Exception {
+        for (Running running : sources) {
+            running.stop();
+        }
+    }
+
+    SourceSettings settings(Duration idleAfter, Duration maxHold) {
+        return new SourceSettings(kafka, topic, topic, topic + "-rejected", Duration.ZERO, idleAfter, maxHold, false);
+    }
+
+    Running start(Duration idleAfter, Duration maxHold) {
+        WindlassClient client = new WindlassClient(
+                List.of(cluster.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
+        KafkaSource source = new KafkaSource(settings(idleAfter, maxHold), client, SourceFixture::parse);
+        FutureTask<Void> task = new FutureTask<>(() -> {
+            try (client) {
+                source.run();
+                return null;
+            }
+        });
+        Thread.ofPlatform().start(task);
+        sources.add(new Running(source, task));
+        return sources.getLast();
+    }
+
+    /** Until the transaction ends, partition 1 has a record that no consumer can read. */
+    KafkaProducer<String, String> openTransactionWith(String value) throws Exception {
+        KafkaProducer<String, String> transactional = new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker.bootstrapServers(), "transactional.id", topic),
+                new StringSerializer(),
+                new StringSerializer());
+        transactional.initTransactions();
+        transactional.beginTransaction();
+        transactional.send(new ProducerRecord<>(topic, 1, null, value)).get();
+        return transactional;
+    }
+
+    void produce(int partition, int fromId, int toId, long time) {
+        for (int id = fromId; id < toId; id++) {
+            var _ = producer.send(new ProducerRecord<>(topic, partition, null, link(id, time)));
+        }
+        producer.flush();
+    }
+
+    static String link(int id, long time) {
+        return "{\"src\": " + id + ", \"dst\": \"hub\", \"time\": " + time + "}";
+    }
+
+    /** Reads just the links of these tests. The command passes the server's parser. */
+    static Link parse(byte[] value, @Nullable Long timestamp) {
+        try {
+            JsonNode link = JsonMapper.shared().readTree(value);
+            return new Link(
+                    link.required("src").asString(),
+                    link.required("dst").asString(),
+                    link.path("time").asLong(Objects.requireNonNull(timestamp)),
+                    link.has("kind") ? link.get("kind").asString() : null);
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException(e.getOriginalMessage(), e);
+        }
+    }
+
+    static List<String> ids(int count) {
+        return IntStream.range(0, count).mapToObj(Integer::toString).toList();
+    }
+
+    long committedOffsets() throws Exception {
+        return admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get().values().stream()
+                .mapToLong(OffsetAndMetadata::offset)
+                .sum();
+    }
+
+    /** Returns the reason, origin and value of the first dead letters. */
+    List<String> deadLetters(int count) throws Exception {
+        return letters(count).stream()
+                .map(letter -> String.join(" ", header(letter, "reason"), header(letter, "origin"), letter.value()))
+                .toList();
+    }
+
+    List<ConsumerRecord<String, String>> letters(int count) throws Exception {
+        List<ConsumerRecord<String, String>> letters = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer =
+                new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition(topic + "-rejected", 0)));
+            consumer.seekToBeginning(consumer.assignment());
+            await(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(letters::add);
+                return letters.size() >= count;
+            });
+        }
+        return letters;
+    }
+
+    static String header(ConsumerRecord<?, ?> letter, String name) {
+        return new String(letter.headers().lastHeader("windlass-" + name).value(), UTF_8);
+    }
+
+    /** Sets the first partition's commit, as an operator's tool or an earlier release would. */
+    void commit(long offset, String metadata) throws Exception {
+        admin.alterConsumerGroupOffsets(
+                        topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset, metadata)))
+                .all()
+                .get();
+    }
+
+    /** Waits for a source to stop by itself. */
+    AbstractThrowableAssert<?, ?> assertThatItStops(Running running) {
+        sources.remove(running);
+        try {
+            return assertThatThrownBy(running.task()::get)
+                    .isInstanceOf(ExecutionException.class)
+                    .cause()
+                    .isInstanceOf(KafkaException.class);
+        } finally {
+            running.source().stop();
+        }
+    }
+
+    void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            for (Running running : sources) {
+                if (running.task().isDone()) {
+                    running.task().get();
+                }
+            }
+            Thread.sleep(20);
+        }
+    }
+}

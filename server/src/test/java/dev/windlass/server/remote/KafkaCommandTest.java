@@ -1,0 +1,82 @@
+package dev.windlass.server.remote;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.windlass.client.Link;
+import dev.windlass.server.links.Encoding;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class KafkaCommandTest {
+    private static final long TIMESTAMP = 5;
+
+    @Test
+    void readsTheFieldsInAnyOrderAndSkipsOthers() {
+        assertThat(parse(
+                        "{'more': {'src': 1},\n 'time': '1970-01-01T00:00:01Z', 'dst': 'a', 'src': 7, 'kind': 'card'}"))
+                .isEqualTo(new Link("7", "a", 1_000, "card"));
+    }
+
+    @Test
+    void aLinkWithNoTimeHasTheRecordsTimestampIfThereIsOne() {
+        assertThat(parse("{'src': '007', 'dst': -0, 'time': null, 'kind': null}"))
+                .isEqualTo(new Link("007", "0", TIMESTAMP));
+        assertThat(parse("\ufeff{'src': 1, 'dst': 2}")).isEqualTo(new Link("1", "2", TIMESTAMP));
+        assertThatIllegalArgumentException()
+                .isThrownBy(
+                        () -> KafkaCommand.parse(json("{'src': 1, 'dst': 2}").getBytes(UTF_8), null))
+                .withMessage("time is missing");
+    }
+
+    @Test
+    void anEmptyValueIsInvalid() {
+        assertThatIllegalArgumentException().isThrownBy(() -> parse("")).withMessage("Expected a JSON object");
+    }
+
+    @ParameterizedTest
+    @MethodSource("invalidValues")
+    void whatHttpCallsInvalidIsInvalidInTheSameWords(byte[] value) {
+        String overHttp =
+                Encoding.JSON_LINES.decode(value.clone()).invalid().getFirst().detail();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> KafkaCommand.parse(value, TIMESTAMP))
+                .withMessage(overHttp);
+    }
+
+    static Stream<byte[]> invalidValues() {
+        Stream<byte[]> texts = Stream.of(
+                        "[1, 2]",
+                        "{'src': 1, 'dst': 2",
+                        "{'src': 1, 'dst': 2, 'time': 0} {'src': 3}",
+                        "{'src': 1, 'time': 0}",
+                        "{'src': 1.5, 'dst': 2, 'time': 0}",
+                        "{'src': 1, 'dst': 2, 'time': 1.5}",
+                        "{'src': 1, 'dst': 2, 'time': {'ms': 1}}",
+                        "{'src': 1, 'src': 3, 'dst': 2, 'time': 0}",
+                        "{'src': 99999999999999999999, 'dst': 2, 'time': 0}",
+                        "{'src': 1, 'dst': 2, 'time': 0, 'kind': 7}",
+                        "{'src': 1, 'dst': 2, 'time': 0, 'op': 'delete'}",
+                        "{'op': 'D', 'src': 1, 'dst': 2, 'time': 0}",
+                        "{'src': 1, 'dst': 2, 'time': 0, 'more': " + "[".repeat(40) + "]".repeat(40) + "}")
+                .map(text -> json(text).getBytes(UTF_8));
+        byte[] overlongUtf8 =
+                json("{'src': '\u00c1\u00a1', 'dst': 2, 'time': 0}").getBytes(ISO_8859_1);
+        byte[] utf16 = json("{'src': 1, 'dst': 2, 'time': 0}").getBytes(UTF_16LE);
+        return Stream.concat(texts, Stream.of(overlongUtf8, utf16));
+    }
+
+    private static Link parse(String value) {
+        return KafkaCommand.parse(json(value).getBytes(UTF_8), TIMESTAMP);
+    }
+
+    private static String json(String singleQuoted) {
+        return singleQuoted.replace('\'', '"');
+    }
+}
