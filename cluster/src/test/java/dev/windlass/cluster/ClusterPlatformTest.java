@@ -27,7 +27,7 @@ class ClusterPlatformTest {
         NodeConfig config = NodeConfig.onLoopback(0, 1, FreePorts.forNodes(1), directory.resolve("absent/node"));
         long ledgerId;
         try (ClusterPlatform node = ClusterPlatform.start(config, _ -> {})) {
-            Ledgers.Writer writer = node.platform().ledgers().create().get();
+            Ledgers.Writer writer = node.platform().ledgers().create("owner").get();
             writer.append(VALUE).get();
             ledgerId = writer.id();
             assertThat(node.platform()

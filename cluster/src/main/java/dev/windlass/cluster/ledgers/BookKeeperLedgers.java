@@ -5,6 +5,7 @@ import dev.windlass.engine.platform.Ledgers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -55,8 +56,13 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Writer> create() {
-        return LedgerWriter.create(client, catalog);
+    public CompletableFuture<Writer> create(String owner) {
+        return LedgerWriter.create(client, catalog, owner);
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> ownedBy(String owner) {
+        return catalog.ownedBy(owner);
     }
 
     @Override

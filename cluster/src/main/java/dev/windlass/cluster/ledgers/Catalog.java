@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * /ledgers/nodes                see {@link NodeRegister}
  * /ledgers/nodes/N/ID           node N has, or once had, a copy of the ledger
  * /ledgers/nodes/N/ID.VERSION   asks node N to check its copy
+ * /ledgers/owned-by-NAME/ID     the ledger was created for that owner
  * </pre>
  *
  * A record and its index entries change in one transaction.
@@ -82,6 +83,9 @@ final class Catalog implements AutoCloseable {
             String path = recordPath(metadata.getLedgerId());
             List<Op> changes = new ArrayList<>(List.of(createOp(path, record)));
             changes.addAll(indexNewHolders(metadata, annotated));
+            String owned = ownerPath(LedgerRecords.owner(metadata).orElseThrow());
+            createIfAbsent(zooKeeper, owned);
+            changes.add(createOp(owned + "/" + metadata.getLedgerId(), new byte[0]));
             try {
                 commit(zooKeeper, metadata, null, changes);
             } catch (KeeperException.NodeExistsException _) {
@@ -131,6 +135,8 @@ final class Catalog implements AutoCloseable {
                     for (int node : LedgerRecords.holders(record.getValue())) {
                         changes.add(Op.delete(indexPath(node, ledgerId), ANY_VERSION));
                     }
+                    LedgerRecords.owner(record.getValue())
+                            .ifPresent(owner -> changes.add(Op.delete(ownerPath(owner) + "/" + ledgerId, ANY_VERSION)));
                     zooKeeper.multi(changes);
                     return;
                 } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException
@@ -139,6 +145,19 @@ final class Catalog implements AutoCloseable {
                 } catch (KeeperException.BadVersionException _) {
                     // The ledger may have gained a holder, so read it again.
                 }
+            }
+        });
+    }
+
+    /** Returns an owner's ledgers. The list may be a little stale. */
+    CompletableFuture<List<Long>> ownedBy(String owner) {
+        return session.call(zooKeeper -> {
+            try {
+                return zooKeeper.getChildren(ownerPath(owner), false).stream()
+                        .map(Long::valueOf)
+                        .toList();
+            } catch (KeeperException.NoNodeException _) {
+                return List.of();
             }
         });
     }
@@ -290,6 +309,16 @@ final class Catalog implements AutoCloseable {
                 .toList();
     }
 
+    private static void createIfAbsent(ZooKeeper zooKeeper, String path) throws KeeperException, InterruptedException {
+        try {
+            if (zooKeeper.exists(path, false) == null) {
+                zooKeeper.multi(List.of(createOp(path, new byte[0])));
+            }
+        } catch (KeeperException.NodeExistsException _) {
+            // Another call was first.
+        }
+    }
+
     static Op createIndex(int node) {
         return createOp(indexPath(node), new byte[0]);
     }
@@ -304,6 +333,10 @@ final class Catalog implements AutoCloseable {
 
     static String recordPath(long ledgerId) {
         return RECORDS + "/" + ledgerId;
+    }
+
+    private static String ownerPath(String owner) {
+        return ROOT + "/owned-by-" + owner;
     }
 
     private static String indexPath(int node) {

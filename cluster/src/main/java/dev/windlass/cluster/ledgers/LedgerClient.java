@@ -65,7 +65,7 @@ final class LedgerClient implements AutoCloseable {
         return stallWatch;
     }
 
-    CompletableFuture<WriteHandle> create() {
+    CompletableFuture<WriteHandle> create(String owner) {
         return bookKeeper
                 .newCreateLedgerOp()
                 .withEnsembleSize(peers.copies())
@@ -73,6 +73,7 @@ final class LedgerClient implements AutoCloseable {
                 .withAckQuorumSize(peers.copies())
                 .withDigestType(Entries.CHECKSUM)
                 .withPassword(new byte[0])
+                .withCustomMetadata(LedgerRecords.ownerNote(owner))
                 .execute();
     }
 

@@ -17,13 +17,16 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.meta.LedgerMetadataSerDe;
 import org.apache.bookkeeper.net.BookieId;
 
-/** What the catalog stores about one ledger: BookKeeper's metadata, with two notes of ours in it. */
+/** What the catalog stores about one ledger: BookKeeper's metadata, with notes of ours in it. */
 final class LedgerRecords {
     /** Every node that has ever had a copy, so that all of them learn of the ledger's deletion. */
     private static final String HOLDERS = "holders";
 
     /** Present once somebody other than the writer has begun to seal the ledger. */
     private static final String RECOVERING = "recovering";
+
+    /** Whom the ledger was created for. Release 0.2.0 did not note that. */
+    private static final String OWNER = "owner";
 
     private static final Pattern COMMA = Pattern.compile(",");
     private static final LedgerMetadataSerDe FORMAT = new LedgerMetadataSerDe();
@@ -47,6 +50,14 @@ final class LedgerRecords {
 
     static LedgerMetadata decode(long ledgerId, byte[] bytes) throws IOException {
         return FORMAT.parseConfig(bytes, ledgerId, Optional.empty());
+    }
+
+    static Map<String, byte[]> ownerNote(String owner) {
+        return Map.of(OWNER, owner.getBytes(US_ASCII));
+    }
+
+    static Optional<String> owner(LedgerMetadata metadata) {
+        return Optional.ofNullable(metadata.getCustomMetadata().get(OWNER)).map(note -> new String(note, US_ASCII));
     }
 
     /** Brings our notes up to date with the rest of the metadata. */

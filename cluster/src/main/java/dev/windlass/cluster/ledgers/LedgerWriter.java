@@ -24,8 +24,8 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         this.handle = handle;
     }
 
-    static CompletableFuture<Ledgers.Writer> create(LedgerClient client, Catalog catalog) {
-        return client.create().thenCompose(handle -> {
+    static CompletableFuture<Ledgers.Writer> create(LedgerClient client, Catalog catalog, String owner) {
+        return client.create(owner).thenCompose(handle -> {
             LedgerWriter writer = new LedgerWriter(client, handle);
             writer.stallWatch.watch(writer);
             return writer.append(HEADER).<Ledgers.Writer>thenApply(_ -> writer).exceptionallyCompose(failure -> {

@@ -171,7 +171,7 @@ class BadDiskTest {
 
         assertThat(cluster.node(1).copies()).isEqualTo(Copies.DISK_FULL);
         assertThatThrownBy(writer.append(new byte[1])::join).hasMessageContaining("NotEnoughBookies");
-        assertThatThrownBy(cluster.node(2).create()::join).hasMessageContaining("NotEnoughBookies");
+        assertThatThrownBy(cluster.node(2).create(Samples.OWNER)::join).hasMessageContaining("NotEnoughBookies");
         cluster.setFull(0, true);
         cluster.setFull(2, true);
         assertHolds(cluster.node(1).seal(idle.id()).join(), 10);

@@ -56,7 +56,7 @@ class LedgersTest {
 
     @Test
     void entriesMayBeEmptyOrAsLargeAsTheLimitButNoLarger() {
-        Ledgers.Writer writer = cluster.node(0).create().join();
+        Ledgers.Writer writer = cluster.node(0).create(Samples.OWNER).join();
         byte[] largest = new byte[Ledgers.MAX_ENTRY_BYTES];
         Arrays.fill(largest, (byte) 7);
         writer.append(new byte[0]).join();
@@ -100,11 +100,27 @@ class LedgersTest {
         assertThatThrownBy(cluster.node(0).seal(ledgerId)::join).matches(Futures::isDeletedLedger);
     }
 
+    @Test
+    void anOwnersLedgersAreListedUntilTheyAreDeleted() {
+        assertThat(cluster.node(0).ownedBy("first").join()).isEmpty();
+        long open = cluster.node(0).create("first").join().id();
+        long sealed = cluster.node(1).create("first").join().id();
+        long deleted = cluster.node(1).create("first").join().id();
+        long other = cluster.node(1).create("second").join().id();
+        cluster.node(2).seal(sealed).join();
+        cluster.node(2).seal(deleted).join();
+        cluster.node(2).delete(deleted).join();
+
+        assertThat(cluster.node(2).ownedBy("first").join()).containsExactlyInAnyOrder(open, sealed);
+        assertThat(cluster.node(2).ownedBy("second").join()).containsExactly(other);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aSmallClusterKeepsACopyOnEveryNodeAcrossARestart(int size, @TempDir Path root) throws Exception {
         try (TestCluster small = new TestCluster(root, size).startAll()) {
-            long ledgerId = append(small.node(0).create().join(), 50).id();
+            long ledgerId =
+                    append(small.node(0).create(Samples.OWNER).join(), 50).id();
             assertThat(small.holders(ledgerId)).hasSize(size);
             small.stop(IntStream.range(0, size).toArray());
 

@@ -142,7 +142,7 @@ class NodeFailureTest {
 
             cluster.stopZooKeeper();
             append(writer, 10);
-            assertThatThrownBy(cluster.node(1).create()::join).hasCauseInstanceOf(BKException.class);
+            assertThatThrownBy(cluster.node(1).create(Samples.OWNER)::join).hasCauseInstanceOf(BKException.class);
             cluster.startZooKeeper();
             assertHolds(append(cluster.awaitCreate(1), 10), 10);
 
@@ -156,8 +156,10 @@ class NodeFailureTest {
     @Test
     void deletingLedgersFreesTheirDiskSpaceAndMetadata() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            // An owner's list stays when it is empty.
+            cluster.node(0).delete(write(cluster.node(0), 0).id()).join();
             int znodesWhenEmpty = cluster.znodes();
-            Ledgers.Writer kept = cluster.node(0).create().join();
+            Ledgers.Writer kept = cluster.node(0).create(Samples.OWNER).join();
             List<Long> deleted = new ArrayList<>();
             // About 60 MB, with the entries that are kept spread through every file.
             for (int round = 0; round < 20; round++) {

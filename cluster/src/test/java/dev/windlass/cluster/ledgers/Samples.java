@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 
 /** Entries whose bytes follow from their ledger and position, so that a test can check any that it reads. */
 final class Samples {
+    static final String OWNER = "samples";
+
     private Samples() {}
 
     static byte[] entry(long ledgerId, int index) {
@@ -31,7 +33,7 @@ final class Samples {
 
     /** Returns a ledger that has entries and is still open. */
     static Ledgers.Writer write(Ledgers ledgers, int count) {
-        return append(ledgers.create().join(), count);
+        return append(ledgers.create(OWNER).join(), count);
     }
 
     static void assertHolds(Ledgers.Reader reader, int count) {

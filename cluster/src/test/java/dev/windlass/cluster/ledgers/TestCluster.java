@@ -224,7 +224,8 @@ final class TestCluster implements AutoCloseable {
     Ledgers.Writer awaitCreate(int node) throws Exception {
         AtomicReference<Ledgers.Writer> created = new AtomicReference<>();
         await("a ledger can be created", () -> {
-            created.set(node(node).create().exceptionally(_ -> null).join());
+            created.set(
+                    node(node).create(Samples.OWNER).exceptionally(_ -> null).join());
             return created.get() != null;
         });
         return created.get();

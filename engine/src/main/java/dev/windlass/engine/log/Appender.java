@@ -22,6 +22,7 @@ final class Appender {
     private final Storage storage;
     private final Fibers fibers;
     private final Cell<Manifest> manifest;
+    private final OwnedLedgers owned;
     private final Signal work;
     private final Runnable onChange;
     private final Deque<Append> unsent = new ArrayDeque<>();
@@ -37,10 +38,11 @@ final class Appender {
     private String trouble = "is opening a ledger";
 
     /** {@code onChange} is told when {@link #trouble} has changed. */
-    Appender(Storage storage, Cell<Manifest> manifest, long end, Runnable onChange) {
+    Appender(Storage storage, Cell<Manifest> manifest, OwnedLedgers owned, long end, Runnable onChange) {
         this.storage = storage;
         this.fibers = storage.fibers();
         this.manifest = manifest;
+        this.owned = owned;
         this.work = new Signal(fibers);
         this.end = end;
         this.onChange = onChange;
@@ -95,15 +97,8 @@ final class Appender {
         if (manifest.isLost()) {
             return false;
         }
-        Ledgers.Writer created = fibers.await(storage.ledgers().create());
-        try {
-            manifest.update(current -> current.rolledTo(created.id(), Span.entryOf(end)));
-            ledger = created;
-        } finally {
-            if (ledger == null) {
-                created.close();
-            }
-        }
+        Ledgers.Writer created = owned.createSegment(Span.entryOf(end));
+        ledger = created;
         end = Span.position(manifest.value().segments().getLast().number(), 0);
         segmentBytes = isFirstSegment ? new SplittableRandom(created.id()).nextLong(storage.segmentBytes()) : 0;
         isFirstSegment = false;

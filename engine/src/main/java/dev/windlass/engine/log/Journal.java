@@ -4,10 +4,8 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.platform.Ledgers;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -27,16 +25,15 @@ public final class Journal {
     private final Storage storage;
     private final Fibers fibers;
     private final Cell<Manifest> manifest;
+    private final OwnedLedgers owned;
     private final Appender appender;
 
-    /** Attachments being written. The manifest lists them as garbage, in case this node dies before they are whole. */
-    private final Set<Long> drafts = new HashSet<>();
-
-    private Journal(Storage storage, Cell<Manifest> manifest, long end, Runnable onChange) {
+    private Journal(Storage storage, String name, Cell<Manifest> manifest, long end, Runnable onChange) {
         this.storage = storage;
         this.fibers = storage.fibers();
         this.manifest = manifest;
-        this.appender = new Appender(storage, manifest, end, onChange);
+        this.owned = new OwnedLedgers(storage, name, manifest);
+        this.appender = new Appender(storage, manifest, owned, end, onChange);
     }
 
     /**
@@ -61,7 +58,7 @@ public final class Journal {
             end = Span.position(last.number(), sealed.size());
             sealed.close();
         }
-        Journal journal = new Journal(storage, manifest, end, onChange);
+        Journal journal = new Journal(storage, name, manifest, end, onChange);
         scope.spawn(journal.appender::run);
         return journal;
     }
@@ -123,10 +120,8 @@ public final class Journal {
      * @return the attachment's size in bytes
      */
     public long attach(Attachment attachment, Iterable<Supplier<byte[]>> records, Predicate<Attachment> obsolete) {
-        Ledgers.Writer ledger = fibers.await(storage.ledgers().create());
-        drafts.add(ledger.id());
+        Ledgers.Writer ledger = owned.createDraft();
         try {
-            manifest.update(current -> current.withGarbage(ledger.id()));
             long bytes = 0;
             long confirmedBytes = 0;
             int entries = 0;
@@ -147,8 +142,7 @@ public final class Journal {
                     current -> current.without(obsolete.or(attachment::equals)).with(attached));
             return bytes;
         } finally {
-            ledger.close();
-            drafts.remove(ledger.id());
+            owned.finishDraft(ledger);
         }
     }
 
@@ -169,17 +163,9 @@ public final class Journal {
         }
     }
 
-    /** Deletes the ledgers that are no longer needed. */
+    /** Deletes the ledgers that are no longer needed, or never came into use. Call it regularly. */
     public void collectGarbage() {
-        // An attach that was cancelled may have left its last change in doubt, and that may yet claim its ledger.
-        manifest.settle();
-        List<Long> unused = manifest.value().garbage().stream()
-                .filter(id -> !drafts.contains(id))
-                .toList();
-        if (!unused.isEmpty()) {
-            unused.forEach(id -> fibers.await(storage.ledgers().delete(id)));
-            manifest.update(current -> current.withoutGarbage(unused));
-        }
+        owned.collectGarbage();
     }
 
     private boolean readLedger(long ledgerId, Span span, Predicate<List<Logged>> handler) {

@@ -2,7 +2,9 @@ package dev.windlass.engine.log;
 
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -76,9 +78,17 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
         return new Manifest(epoch, segments, kept, unused);
     }
 
-    Manifest withGarbage(long ledgerId) {
+    /** Returns those of some ledgers that are not mentioned here at all. */
+    List<Long> unknownAmong(List<Long> ledgerIds) {
+        Set<Long> known = new HashSet<>(garbage);
+        segments.forEach(segment -> known.add(segment.ledgerId()));
+        attachments.forEach(attached -> known.add(attached.ledgerId()));
+        return ledgerIds.stream().filter(id -> !known.contains(id)).toList();
+    }
+
+    Manifest withGarbage(List<Long> ledgerIds) {
         List<Long> unused = new ArrayList<>(garbage);
-        unused.add(ledgerId);
+        unused.addAll(ledgerIds);
         return new Manifest(epoch, segments, attachments, unused);
     }
 

@@ -14,8 +14,16 @@ public interface Ledgers {
     /** The largest entry that the engine appends. */
     int MAX_ENTRY_BYTES = 1 << 20;
 
-    /** Creates an empty ledger. Fails if too few nodes can take copies now, because they are down or full. */
-    CompletableFuture<Writer> create();
+    /**
+     * Creates an empty ledger. Fails if too few nodes can take copies now, because they are down or full. A call that
+     * fails may create one all the same, even later.
+     *
+     * @param owner a name like a {@link Metadata} key, by which the ledger can be found if its id is never learned
+     */
+    CompletableFuture<Writer> create(String owner);
+
+    /** Lists the ledgers that were created for an owner and are not deleted. It may lag behind both. */
+    CompletableFuture<List<Long>> ownedBy(String owner);
 
     /**
      * Seals a ledger, unless it is sealed already, and opens it for reading. Its writer gets no further confirmation.

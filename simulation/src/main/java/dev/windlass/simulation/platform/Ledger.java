@@ -10,18 +10,24 @@ final class Ledger {
     record Entry(byte[] bytes, List<Integer> holders) {}
 
     private final long id;
+    private final String owner;
     private final List<Entry> entries = new ArrayList<>();
     private List<Integer> holders;
     private int synced;
     private boolean sealed;
 
-    Ledger(long id, List<Integer> holders) {
+    Ledger(long id, String owner, List<Integer> holders) {
         this.id = id;
+        this.owner = owner;
         this.holders = holders;
     }
 
     long id() {
         return id;
+    }
+
+    String owner() {
+        return owner;
     }
 
     /** Returns the nodes that new entries go to. */

@@ -37,10 +37,17 @@ public final class LedgerStore {
                 .forEach(ledger -> ledger.seal(world.random()));
     }
 
-    Ledger create(List<Integer> holders) {
-        Ledger ledger = new Ledger(nextId++, holders);
+    Ledger create(String owner, List<Integer> holders) {
+        Ledger ledger = new Ledger(nextId++, owner, holders);
         ledgers.put(ledger.id(), ledger);
         return ledger;
+    }
+
+    List<Long> ownedBy(String owner) {
+        return ledgers.values().stream()
+                .filter(ledger -> ledger.owner().equals(owner))
+                .map(Ledger::id)
+                .toList();
     }
 
     /** Returns the nodes that a ledger's last entries are on, or none if it does not exist. */

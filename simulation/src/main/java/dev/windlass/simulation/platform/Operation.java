@@ -10,6 +10,7 @@ public enum Operation {
     LEDGER_APPEND,
     LEDGER_SEAL,
     LEDGER_READ,
+    LEDGER_LIST,
     LEDGER_DELETE,
     METADATA_READ,
     METADATA_WRITE,

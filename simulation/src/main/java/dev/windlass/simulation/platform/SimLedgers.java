@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * One process's client of the {@link LedgerStore}. Creating, sealing and deleting also need the metadata store. Writing
+ * One process's client of the {@link LedgerStore}. Creating, listing, sealing and deleting also need the metadata store. Writing
  * needs every copy, sealing two and reading one.
  */
 final class SimLedgers implements Ledgers {
@@ -28,7 +28,7 @@ final class SimLedgers implements Ledgers {
     }
 
     @Override
-    public CompletableFuture<Writer> create() {
+    public CompletableFuture<Writer> create(String owner) {
         return StoreCall.start(
                 site,
                 process,
@@ -38,7 +38,17 @@ final class SimLedgers implements Ledgers {
                         site,
                         process,
                         this,
-                        site.ledgers().create(place(List.of()).orElseThrow())));
+                        site.ledgers().create(owner, place(List.of()).orElseThrow())));
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> ownedBy(String owner) {
+        return StoreCall.start(
+                site,
+                process,
+                Operation.LEDGER_LIST,
+                this::reachesMetadata,
+                () -> site.ledgers().ownedBy(owner));
     }
 
     @Override

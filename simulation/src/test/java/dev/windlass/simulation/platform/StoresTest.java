@@ -55,7 +55,7 @@ class StoresTest {
     void sealingKeepsConfirmedEntriesAndUnconfirmedOnesGoEitherWay() {
         Set<Integer> sizes = new HashSet<>();
         onManySeeds(3, nodes -> {
-            Ledgers.Writer writer = nodes.ledgers(0).create().join();
+            Ledgers.Writer writer = nodes.ledgers(0).create("owner").join();
             writer.append(BYTES).join();
             nodes.kill(2);
             assertThat(nodes.succeeds(writer.append(BYTES))).isFalse();
@@ -72,7 +72,7 @@ class StoresTest {
     @Test
     void aSealedLedgerConfirmsNothingMore() {
         onManySeeds(3, nodes -> {
-            Ledgers.Writer writer = nodes.ledgers(0).create().join();
+            Ledgers.Writer writer = nodes.ledgers(0).create("owner").join();
             nodes.ledgers(1).seal(writer.id()).join();
             assertThat(nodes.succeeds(writer.append(BYTES))).isFalse();
         });
@@ -81,7 +81,7 @@ class StoresTest {
     @Test
     void aWriterMovesToASpareWhenADiskIsFull() {
         onManySeeds(4, nodes -> {
-            Ledgers.Writer writer = nodes.ledgers(0).create().join();
+            Ledgers.Writer writer = nodes.ledgers(0).create("owner").join();
             nodes.site.topology().machine(1).setDiskFull(true);
             assertThat(nodes.succeeds(writer.append(BYTES))).isTrue();
             nodes.site.topology().machine(2).setDiskFull(true);

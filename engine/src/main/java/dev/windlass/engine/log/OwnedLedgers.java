@@ -1,0 +1,103 @@
+package dev.windlass.engine.log;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.platform.Ledgers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+
+/**
+ * Creates the ledgers of a {@link Journal}, and deletes those that it does not need.
+ *
+ * <p>A ledger is created first and entered in the manifest second, and its writer may fail or be replaced in between. The
+ * store knows every ledger's owner, so such strays are found by comparing its list with the manifest.
+ */
+final class OwnedLedgers {
+    /** A stray is empty, so it can wait. Searching once would miss those that an earlier writer creates late. */
+    private static final long SEARCH_INTERVAL_MILLIS = 10 * 60_000;
+
+    private final Fibers fibers;
+    private final Ledgers ledgers;
+    private final String name;
+    private final Cell<Manifest> manifest;
+
+    /** Keeps a search from taking a ledger for a stray that is just about to be entered. */
+    private final Permits creatingOrSearching;
+
+    /** Attachments being written. The manifest lists them as garbage, in case this node dies before they are whole. */
+    private final Set<Long> drafts = new HashSet<>();
+
+    private long nextSearchMillis;
+
+    OwnedLedgers(Storage storage, String name, Cell<Manifest> manifest) {
+        this.fibers = storage.fibers();
+        this.ledgers = storage.ledgers();
+        this.name = name;
+        this.manifest = manifest;
+        this.creatingOrSearching = new Permits(fibers, 1);
+        this.nextSearchMillis = fibers.now();
+    }
+
+    /** Ends the journal's last segment after that many entries, and returns the ledger of the next. */
+    Ledgers.Writer createSegment(int lastSegmentEntries) {
+        return create((current, ledgerId) -> current.rolledTo(ledgerId, lastSegmentEntries));
+    }
+
+    /** Returns a ledger that is garbage, but is spared until {@link #finishDraft}. */
+    Ledgers.Writer createDraft() {
+        return create((current, ledgerId) -> {
+            drafts.add(ledgerId);
+            return current.withGarbage(List.of(ledgerId));
+        });
+    }
+
+    void finishDraft(Ledgers.Writer draft) {
+        draft.close();
+        drafts.remove(draft.id());
+    }
+
+    void collectGarbage() {
+        if (fibers.now() >= nextSearchMillis) {
+            creatingOrSearching.hold(this::condemnStrays);
+            nextSearchMillis = fibers.now() + SEARCH_INTERVAL_MILLIS;
+        }
+        // An attach that was cancelled may have left its last change in doubt, and that may yet claim its ledger.
+        manifest.settle();
+        List<Long> unused = manifest.value().garbage().stream()
+                .filter(id -> !drafts.contains(id))
+                .toList();
+        if (!unused.isEmpty()) {
+            unused.forEach(id -> fibers.await(ledgers.delete(id)));
+            manifest.update(current -> current.withoutGarbage(unused));
+        }
+    }
+
+    /** A ledger whose entry seems to fail is not deleted here: the entry may have landed just before a takeover. */
+    private Ledgers.Writer create(BiFunction<Manifest, Long, Manifest> enter) {
+        return creatingOrSearching.call(() -> {
+            // This throws once the journal is known to be another node's, and any further ledger would be a stray.
+            manifest.settle();
+            Ledgers.Writer created = fibers.await(ledgers.create(name));
+            boolean entered = false;
+            try {
+                manifest.update(current -> enter.apply(current, created.id()));
+                entered = true;
+                return created;
+            } finally {
+                if (!entered) {
+                    finishDraft(created);
+                }
+            }
+        });
+    }
+
+    /** Strays become garbage first. If the list has ledgers of a later writer, that change of the manifest fails. */
+    private void condemnStrays() {
+        List<Long> owned = fibers.await(ledgers.ownedBy(name));
+        if (!manifest.value().unknownAmong(owned).isEmpty()) {
+            manifest.update(current -> current.withGarbage(current.unknownAmong(owned)));
+        }
+    }
+}
