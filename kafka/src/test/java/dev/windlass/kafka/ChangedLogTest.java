@@ -8,9 +8,14 @@ import dev.windlass.client.WindlassClient;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -87,7 +92,21 @@ class ChangedLogTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(7));
     }
 
-    /** Compaction has the same effect, and so has a truncation under a commit with no epochs. */
+    @Test
+    void whatCompactionLeftOfAnUnfinishedBatchIsNamed() throws Exception {
+        for (int id = 0; id < 3; id++) {
+            producer.send(new ProducerRecord<>(topic, 0, "key", link(id, 0))).get();
+        }
+        leaveUnfinished(3);
+
+        compactUntilTheFirstRecordIsAt(2);
+        start(NEVER, NEVER);
+
+        assertThat(deadLetters(1)).startsWith(unconfirmed(2, 2));
+        assertThat(cluster.accepted()).startsWith("0", "1", "2").containsOnlyOnce("2");
+    }
+
+    /** A truncation has this effect under a commit with no epochs. */
     @Test
     void theRecordsOfABatchWhoseKeyHasAnotherBodyBecomeDeadLetters() throws Exception {
         try (WindlassClient client = new WindlassClient(cluster.url())) {
@@ -120,6 +139,26 @@ class ChangedLogTest extends SourceFixture {
         assertThat(cluster.accepted())
                 .isEqualTo(Stream.concat(ids(10).stream(), ids(30).stream().skip(25))
                         .toList());
+    }
+
+    @Test
+    void aSourceThatRetentionOvertakesDeliversWhatItHoldsAndNamesTheRest() throws Exception {
+        int records = 60;
+        String padding = " ".repeat(900_000);
+        for (int id = 0; id < records; id++) {
+            producer.send(new ProducerRecord<>(topic, 0, null, link(id, 0) + padding))
+                    .get();
+        }
+        cluster.losesReply = () -> true;
+        Running running = start(NEVER, NEVER);
+        await(() -> !cluster.accepted().isEmpty());
+
+        deleteBefore(records);
+        cluster.losesReply = () -> false;
+
+        assertThatItStops(running)
+                .hasMessageContaining("offsets " + cluster.accepted().size() + " to 59 ");
+        assertThat(cluster.accepted()).isEqualTo(ids(Math.toIntExact(committedOffsets())));
     }
 
     @Test
@@ -212,6 +251,26 @@ class ChangedLogTest extends SourceFixture {
         admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
                 .all()
                 .get();
+    }
+
+    private void compactUntilTheFirstRecordIsAt(long offset) throws Exception {
+        List<AlterConfigOp> settings = Map.of(
+                        "cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")
+                .entrySet()
+                .stream()
+                .map(setting -> new AlterConfigOp(
+                        new ConfigEntry(setting.getKey(), setting.getValue()), AlterConfigOp.OpType.SET))
+                .toList();
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), settings))
+                .all()
+                .get();
+        TopicPartition partition = new TopicPartition(topic, 0);
+        await(() -> {
+            // Only a write ends a segment, and the last segment is never compacted.
+            producer.send(new ProducerRecord<>(topic, 0, "filler", link(9, 0))).get();
+            var first = admin.listOffsets(Map.of(partition, OffsetSpec.forTimestamp(0)));
+            return first.partitionResult(partition).get().offset() == offset;
+        });
     }
 
     private void recreateTopic() throws Exception {
