@@ -4,7 +4,7 @@
 `auto.offset.reset=earliest`. Both assume that a log only grows. The tests now stop a real broker, cut the end off a segment
 and start it again. Release 0.2.0 then lost the new records at the reused offsets in two ways. Inside an unfinished batch they
 were sent under the old key, and the 422 was taken to mean "already delivered". Before the committed offset they were never
-read. Retention that overtook the reader and a recreated topic were silent too. Nine of the eleven tests in `ChangedLogTest`
+read. Retention that overtook the reader and a recreated topic were silent too. Nine of the first eleven tests in `ChangedLogTest`
 failed on that code.
 
 ## Telling new records from old
@@ -59,7 +59,24 @@ values to the cluster untouched would have removed it, but the source needs each
 missing one, so a second parser would have stayed, and nodes would read JSON in place of the cheaper CSV. The source now takes
 a `LinkParser`, and the command gives it the code that reads a line over HTTP.
 
+That costs CPU. I read 6 million links into one node on a busy shared machine, three times with each build, in turns with 0.2.0:
+
+| Source | Its CPU time |
+|---|---|
+| 0.2.0 | 19 to 25 s, in six runs |
+| The server's parser | 36, 37 and 53 s |
+| The same, with Jackson's buffers pooled by thread | 27, 31 and 34 s |
+
+I did not profile the rest. The server's parser decodes strictly, looks for repeated fields and checks each id, and the look-ups
+of the topic's id are new too.
+
 ## Dead letters
 
 A fixed cut at 256 KiB assumed the default limits. Reading the topic's limit needs another permission, and says nothing of
 the producer's own limit or of compression. Halving the cut after each refusal needs neither.
+
+## The upgrade
+
+With a real node and broker, a source of 0.2.0 was killed 800,000 links into 3 million, with three unfinished batches in each of
+two partitions. The new source finished them under `group.protocol=consumer`, with no dead letter, and the window's count was exact.
+A batch of 0.2.0 has other bytes now only if it holds a record that is no longer valid, or one with an empty `kind`.
