@@ -21,8 +21,8 @@ public interface Engine {
      */
     Verdict submit(Submission submission);
 
-    /** Notes that the caller has turned input away for lack of room, so that its windows are kept open for a retry. */
-    default void notePushBack() {}
+    /** Notes that the caller has turned away the batch with this key, so that its windows stay open for the retry. */
+    default void notePushBack(String key) {}
 
     /** Closes every window that ends at or before {@code time}. Needs the manual clock. */
     void advanceWatermark(long time);

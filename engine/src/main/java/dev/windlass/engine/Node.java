@@ -6,7 +6,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.backup.Backups;
 import dev.windlass.engine.coordinator.Election;
 import dev.windlass.engine.fiber.Fibers;
-import dev.windlass.engine.ingest.Submit;
+import dev.windlass.engine.ingest.Gateway;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
@@ -31,6 +31,7 @@ public final class Node implements Engine {
     private final NodeContext context;
     private final Fibers fibers;
     private final Worker worker;
+    private final Gateway gateway;
     private final Reads reads;
     private final Backups backups;
 
@@ -38,6 +39,7 @@ public final class Node implements Engine {
         this.context = context;
         this.fibers = context.fibers();
         this.worker = new Worker(context);
+        this.gateway = new Gateway(context, worker.admission().outstanding());
         this.reads = new Reads(context, worker::queriesOf);
         this.backups = new Backups(context, reads);
     }
@@ -62,14 +64,12 @@ public final class Node implements Engine {
             throw new IllegalArgumentException("The job cannot take " + records.encodedBytes() + " bytes in rows of "
                     + records.width() + " fields");
         }
-        Submit request = Submit.of(submission, context.settings().partitions());
-        return fibers.enter(() ->
-                worker.admission().watch(() -> context.router().callOwner(request.partition(), request)));
+        return gateway.submit(submission);
     }
 
     @Override
-    public void notePushBack() {
-        fibers.spawn(worker.admission()::notePushBack);
+    public void notePushBack(String key) {
+        gateway.noteRefusedUnread(key);
     }
 
     @Override

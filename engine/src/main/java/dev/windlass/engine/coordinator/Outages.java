@@ -3,7 +3,7 @@ package dev.windlass.engine.coordinator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** The recent stretches of monotonic time in which ingest was down or pushing back. */
+/** The recent stretches of monotonic time in which ingest was down. They do not count against the grace. */
 final class Outages {
     private static final int MAX_REMEMBERED = 256;
 

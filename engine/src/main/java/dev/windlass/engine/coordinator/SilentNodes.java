@@ -1,45 +1,50 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.protocol.Retries;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Allows for the requests that are stuck in a silent node, member or not. Nobody else can see them, and they come out only
- * when the node runs again or their clients give up on it. All times are monotonic.
+ * Stands in for the nodes that cannot report which batches they have delayed. A silent node, member or not, is taken to
+ * have been sent one at every moment of its silence. All times are monotonic.
  */
 final class SilentNodes {
-    /** Covers a client that runs into a time-out of 4 s twice, and one that sits out a pause of that length. */
-    private static final long MAX_WAIT_MILLIS = 10_000;
+    /** Earlier than any window, and far from overflowing. */
+    private static final long ANY_TIME = Long.MIN_VALUE / 4;
 
-    /** The least grace while a node is silent. It covers one time-out there, and the retry elsewhere. */
-    private static final long MIN_GRACE_MILLIS = 5_000;
+    /** At first a client may run into the node twice, or sit out a pause of that length. */
+    private static final long UNNOTICED_MILLIS = 2 * Retries.AFTER_SILENCE_MILLIS;
 
     /** By now clients have learnt to avoid the node. */
     private static final long AVOIDED_AFTER_MILLIS = 60_000;
 
-    private final Map<Integer, Wait> waits = new TreeMap<>();
-    private long raisedUntil;
+    private final Map<Integer, Silence> silences = new TreeMap<>();
 
-    private record Wait(long silentSince, long until) {}
+    /** {@code inOutage} says that ingest was down at its end, so that going to another node was of no use. */
+    private record Silence(long from, long to, boolean inOutage) {
+        long outstandingSince(long now) {
+            long age = now - from;
+            if (inOutage || age < Retries.AFTER_REFUSAL_MILLIS) {
+                // The client of a broken connection is still to come back, perhaps with records from a window's grace.
+                return ANY_TIME;
+            }
+            if (age < UNNOTICED_MILLIS) {
+                return from;
+            }
+            return age < AVOIDED_AFTER_MILLIS ? now - Retries.AFTER_SILENCE_MILLIS : now;
+        }
+    }
 
     /** Notes that a node is still silent. */
-    void note(int node, long silentSince, long now) {
-        if (now - silentSince < MAX_WAIT_MILLIS) {
-            long until = Math.min(now + WallCloser.RETRY_MILLIS, silentSince + MAX_WAIT_MILLIS);
-            waits.put(node, new Wait(silentSince, until));
-        }
-        if (now - silentSince < AVOIDED_AFTER_MILLIS) {
-            raisedUntil = now + MIN_GRACE_MILLIS;
-        }
+    void note(int node, long silentSince, long now, boolean inOutage) {
+        silences.put(node, new Silence(silentSince, now, inOutage));
     }
 
-    /** Returns the earliest moment from which requests may still be stuck, or {@code now}. */
-    long stuckSince(long now) {
-        waits.values().removeIf(wait -> wait.until() <= now);
-        return waits.values().stream().mapToLong(Wait::silentSince).reduce(now, Math::min);
-    }
-
-    long minGraceMillis(long now) {
-        return now < raisedUntil ? MIN_GRACE_MILLIS : 0;
+    /** Returns the time of the oldest record that may be outstanding, or {@code now}. */
+    long outstandingSince(long now) {
+        silences.values().removeIf(silence -> now - silence.to() >= Retries.AFTER_REFUSAL_MILLIS);
+        return silences.values().stream()
+                .mapToLong(silence -> silence.outstandingSince(now))
+                .reduce(now, Math::min);
     }
 }

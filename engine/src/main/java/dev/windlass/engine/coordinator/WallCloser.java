@@ -5,31 +5,29 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Closes windows on the wall clock, without letting an outage of ours make a client's input late.
+ * Closes windows on the wall clock, by one rule: <em>a due window stays open while a batch that the cluster has delayed
+ * may still bring it records.</em>
  *
- * <p>A window closes once ingest has been up for the whole grace since its end. After an outage it also stays open until
- * clients have had time to retry, for as long as its input still streams in, and while that may be stuck in {@link
- * SilentNodes}. Just before closing, every member is asked once more, since a death in the last moments has not been
- * noticed yet.
+ * <p>Nodes report the batches that they know of, with their windows. Where nobody could see, the worst is assumed: {@link
+ * Outages} gives back the grace that passed while ingest was down, and {@link SilentNodes} allows for what a silent node
+ * may hold. Every node is asked once more just before the close, since its last report is up to a round old.
  */
 final class WallCloser {
-    /** A member or a coordinator that is silent for longer counts as an outage. */
+    /** A node or a coordinator that is quiet for longer is silent. */
     private static final long SILENCE_MILLIS = 1_000;
-
-    /** Covers the second for which clients are told to wait, and the retry itself. */
-    static final long RETRY_MILLIS = 2_000;
 
     /** How long ingest may be up while a due window is kept open. */
     private static final long MAX_HOLD_MILLIS = 60_000;
 
     /** Up to a twentieth of the input may be stragglers, which would have been late without any outage. */
     private static final int TRICKLE_DIVISOR = 20;
-
-    private static final long NO_PROBE = -1;
 
     private final Fibers fibers;
     private final EngineSettings settings;
@@ -41,12 +39,15 @@ final class WallCloser {
     private long predecessorAliveAt;
     private long lastLookAt;
     private long lastSignOfLife;
-    private long retriedBy;
     private long heldMillis;
-    private boolean catchingUp;
     private boolean started;
-    private long probe = NO_PROBE;
-    private long probedBelow;
+    private @Nullable Probe probe;
+
+    /** Whether clients have been delayed since windows last closed on time, and so may have queues. */
+    private boolean catchingUp = true;
+
+    /** The last question before closing the windows before {@code below}, which was asked at a time of the cluster. */
+    private record Probe(long sequence, long time, long below) {}
 
     WallCloser(Fibers fibers, EngineSettings settings, Roster roster, Herald herald) {
         this.fibers = fibers;
@@ -78,37 +79,6 @@ final class WallCloser {
                 : control;
     }
 
-    private long closableBelow(Control control, long clusterTime) {
-        long now = fibers.now();
-        long firstOpen = control.watermark().firstOpen();
-        if (!started) {
-            started = true;
-            predecessorAliveAt = now - Math.max(0, clusterTime - control.aliveAt());
-            noteOutage(now - Math.max(0, clusterTime - control.calmUntil()));
-        }
-        long due = dueBelow(control, clusterTime);
-        long elapsed = now - lastLookAt;
-        if (!observe(control.plan())) {
-            probe = NO_PROBE;
-            return firstOpen;
-        }
-        heldMillis = due > firstOpen ? heldMillis + elapsed : 0;
-        long closable =
-                heldMillis >= MAX_HOLD_MILLIS ? due : Math.min(due, fairlyClosableBelow(control.plan(), clusterTime));
-        if (closable <= firstOpen) {
-            probe = NO_PROBE;
-        } else if (probe == NO_PROBE) {
-            probe = herald.probe();
-            probedBelow = closable;
-        } else if (roster.all(control.plan(), report -> report.echo() >= probe)) {
-            probe = NO_PROBE;
-            heldMillis = 0;
-            catchingUp &= closable < due;
-            return Math.min(closable, probedBelow);
-        }
-        return firstOpen;
-    }
-
     /**
      * Returns what a successor needs so as not to start the grace afresh: the time up to which ingest is known to have been
      * up, if nothing has disturbed it since the first open window's end. Otherwise it is 0, as if ingest had never been up.
@@ -118,70 +88,104 @@ final class WallCloser {
         long endedMillisAgo =
                 Math.max(0, clusterTime - settings.startOf(control.watermark().firstOpen() + 1));
         boolean calm = started
-                && now >= retriedBy
-                && silentNodes.stuckSince(now) == now
-                && outages.upSince(now, endedMillisAgo) == now - endedMillisAgo;
+                && outages.upSince(now, endedMillisAgo) == now - endedMillisAgo
+                && (endedMillisAgo == 0 || silentNodes.outstandingSince(now) >= now - endedMillisAgo);
         return calm ? clusterTime - (now - lastSignOfLife) : 0;
     }
 
-    /** Looks for outages, and tells whether ingest is up. */
+    private long closableBelow(Control control, long clusterTime) {
+        long now = fibers.now();
+        long firstOpen = control.watermark().firstOpen();
+        if (!started) {
+            started = true;
+            predecessorAliveAt = now - Math.max(0, clusterTime - control.aliveAt());
+            outages.add(now - Math.max(0, clusterTime - control.calmUntil()), now);
+        }
+        long elapsed = now - lastLookAt;
+        boolean up = observe(control.plan());
+        // In a starved cluster some member is nearly always silent, and the limit on holding must still run out.
+        boolean starved = roster.patience().factor() > 1
+                && control.plan().members().stream().allMatch(roster::isLive);
+        if (!up && !starved) {
+            probe = null;
+            return firstOpen;
+        }
+        long due = dueBelow(control, clusterTime);
+        heldMillis = due > firstOpen ? heldMillis + elapsed : 0;
+        boolean waiting = heldMillis < MAX_HOLD_MILLIS;
+        List<Report> reports = roster.nodes()
+                .filter(node -> now - roster.heardAt(node) <= SILENCE_MILLIS)
+                .boxed()
+                .flatMap(node -> roster.live(node).stream())
+                .toList();
+        catchingUp |=
+                reports.stream().anyMatch(report -> report.input().delayed().any());
+        long closable = waiting ? Math.min(due, firstOutstanding(reports, clusterTime)) : due;
+        Probe asked = probe;
+        if (closable <= firstOpen) {
+            probe = null;
+        } else if (asked == null) {
+            probe = new Probe(herald.probe(), clusterTime, closable);
+        } else if (roster.all(control.plan(), report -> report.echo() >= asked.sequence())
+                && (!waiting || reports.stream().allMatch(report -> clears(asked, report)))) {
+            probe = null;
+            heldMillis = 0;
+            catchingUp &= closable < due;
+            return Math.min(closable, asked.below());
+        }
+        return firstOpen;
+    }
+
+    /**
+     * A batch that nobody has read may be for any window, so a probe waits for those that were turned away before it.
+     * Waiting for later ones too would close no window for as long as any node is overloaded.
+     */
+    private static boolean clears(Probe probe, Report report) {
+        return report.echo() >= probe.sequence() && report.input().delayed().unreadSince() > probe.time();
+    }
+
+    /** Looks for outages and silent nodes, and tells whether ingest is up. */
     private boolean observe(Plan plan) {
         long now = fibers.now();
         lastSignOfLife = plan.members().stream()
                 .mapToLong(member -> roster.heardAt(member.node()))
                 .reduce(lastLookAt, Math::min);
         lastLookAt = now;
-        roster.nodes().forEach(node -> lookAt(node, now));
-        boolean allLive = plan.members().stream().allMatch(roster::isLive);
-        if (now - lastSignOfLife > SILENCE_MILLIS || !allLive) {
-            noteOutage(lastSignOfLife);
-            // In a starved cluster some member is nearly always silent, and the limit on holding must still run out.
-            return allLive && roster.patience().factor() > 1;
-        }
-        if (!roster.all(plan, report -> report.input().accepting())) {
-            // Partitions are moving. Their requests wait in the gateways, which report it if a client has to retry.
+        boolean up = now - lastSignOfLife <= SILENCE_MILLIS
+                && roster.all(plan, report -> report.input().accepting());
+        if (!up) {
             outages.add(lastSignOfLife, now);
-            return false;
         }
-        if (!roster.all(plan, report -> !report.input().pushingBack())) {
-            // A node goes on reporting a refusal for a second, which is time that the client has had to retry.
-            outages.add(now - SILENCE_MILLIS, now);
-            retriedBy = Math.max(retriedBy, now + RETRY_MILLIS - SILENCE_MILLIS);
-            catchingUp = true;
-        }
-        return true;
+        IntStream silent =
+                roster.nodes().filter(node -> roster.isDown(node) || now - roster.heardAt(node) > SILENCE_MILLIS);
+        IntStream restarted = plan.members().stream()
+                .filter(member -> roster.live(member.node()).isPresent() && !roster.isLive(member))
+                .mapToInt(Plan.Member::node);
+        IntStream.concat(silent, restarted).forEach(node -> silentNodes.note(node, lastSignOf(node), now, !up));
+        catchingUp |= !up || silentNodes.outstandingSince(now) < now;
+        return up;
     }
 
     /** A node that this coordinator has never heard may have fallen silent together with the last one. */
-    private void lookAt(int node, long now) {
-        long heardAt = roster.heardAt(node);
-        long silentSince = heardAt > tookOverAt ? heardAt : predecessorAliveAt;
-        if (now - heardAt > SILENCE_MILLIS) {
-            silentNodes.note(node, silentSince, now);
-        }
+    private long lastSignOf(int node) {
+        return roster.heardAt(node) > tookOverAt ? roster.heardAt(node) : predecessorAliveAt;
     }
 
-    private void noteOutage(long from) {
-        outages.add(from, fibers.now());
-        retriedBy = fibers.now() + RETRY_MILLIS;
-        catchingUp = true;
-    }
-
-    private long fairlyClosableBelow(Plan plan, long clusterTime) {
+    /** Returns the first window to which a delayed batch may still bring records. */
+    private long firstOutstanding(List<Report> reports, long clusterTime) {
         long now = fibers.now();
-        if (now < retriedBy) {
-            return Long.MIN_VALUE;
-        }
-        long graceMillis = Math.max(settings.grace().toMillis(), silentNodes.minGraceMillis(now));
-        long allInUntil = Math.min(outages.upSince(now, graceMillis), silentNodes.stuckSince(now));
-        long completeBelow = settings.windowOf(clusterTime - (now - allInUntil));
-        return catchingUp ? Math.min(completeBelow, firstStreaming(plan)) : completeBelow;
+        long unseenSince =
+                Math.min(outages.upSince(now, settings.grace().toMillis()), silentNodes.outstandingSince(now));
+        long first = reports.stream()
+                .mapToLong(report -> report.input().delayed().firstWindow())
+                .reduce(settings.windowOf(clusterTime - (now - unseenSince)), Math::min);
+        return catchingUp ? Math.min(first, firstQueued(reports)) : first;
     }
 
     /** Returns the first window that, with those before it, gets more than a trickle of what is arriving. */
-    private long firstStreaming(Plan plan) {
-        List<WindowCount> arriving = WindowCount.merge(roster.allCurrent(plan).orElseThrow().stream()
-                .flatMap(report -> report.input().arriving().stream())
+    private static long firstQueued(List<Report> reports) {
+        List<WindowCount> arriving = WindowCount.merge(reports.stream()
+                .flatMap(report -> report.input().delayed().arriving().stream())
                 .toList());
         long trickle = arriving.stream().mapToLong(WindowCount::records).sum() / TRICKLE_DIVISOR;
         long records = 0;

@@ -93,6 +93,11 @@ public final class Backlog {
         return bytes;
     }
 
+    long bytes(long window) {
+        WindowInput input = windows.get(window);
+        return input == null ? 0 : input.bytes;
+    }
+
     private void enter(Entry entry) {
         Part part = entry.part();
         if (part.lastWindow() <= droppedThrough) {

@@ -14,7 +14,6 @@ import dev.windlass.engine.log.Span;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
-import dev.windlass.engine.protocol.WindowCount;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,7 +86,9 @@ public final class InputLog {
     /** Returns the verdict on a submission once it is durable. */
     public Verdict submit(Submission submission) {
         Decision decision = decisions.get(submission.key());
-        if (decision == null) {
+        if (decision != null) {
+            admission.outstanding().noteLogged(submission.key(), List.of());
+        } else {
             InFlight earlier = inFlight.get(submission.key());
             CompletableFuture<Decision> logged = earlier == null ? decide(submission) : earlier.logged();
             if (!node.fibers().awaitDone(logged, Router.RESEND_MILLIS)) {
@@ -178,9 +179,7 @@ public final class InputLog {
         List<Part> parts =
                 node.fibers().compute(() -> Part.split(submission.records(), verdict::accepts, node.settings()));
         try {
-            admission.admit(parts.stream()
-                    .map(part -> new WindowCount(part.firstWindow(), part.rows().size()))
-                    .toList());
+            admission.admit(submission.key(), parts);
         } catch (EngineException refusal) {
             inFlight.remove(submission.key());
             onLogged.accept(firstOpen);
@@ -226,6 +225,7 @@ public final class InputLog {
             inFlightBytes -= heldBytes;
             index(record, span, length);
             backlog.add(record.accepted());
+            admission.outstanding().noteLogged(record.decision().key(), record.accepted());
             onLogged.accept(done.firstWindow());
             logged.complete(record.decision());
         });

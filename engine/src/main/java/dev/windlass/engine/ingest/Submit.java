@@ -9,9 +9,9 @@ import java.nio.charset.StandardCharsets;
 
 /** Carries a submission to the partition of its key. */
 public record Submit(int partition, Submission submission) implements Request<Verdict> {
-    public static Submit of(Submission submission, int partitions) {
-        byte[] key = submission.key().getBytes(StandardCharsets.UTF_8);
-        return new Submit(Keys.partitionOf(Keys.hash(key, 0, key.length), partitions), submission);
+    public static int partitionOf(String key, int partitions) {
+        byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+        return Keys.partitionOf(Keys.hash(bytes, 0, bytes.length), partitions);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.state.CarriedState;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public final class ClusterView {
     /** An early pass in this last part of the time before a close may still be running then. */
     private static final int URGENT_SHARE_OF_WINDOW = 8;
 
+    /** A coordinator that has been heard without a gap of this length, for this long, knows which nodes are down. */
+    private static final long STEADY_MILLIS = 1_000;
+
     private final EngineSettings settings;
     private final Fibers fibers;
     private final Signal changed;
@@ -33,6 +37,9 @@ public final class ClusterView {
     private Directive.Starvation starvation = Directive.Starvation.NONE;
     private long contactUntil = Long.MIN_VALUE;
     private long clusterTimeOffset;
+    private long heardAt;
+    private long steadySince;
+    private int[] downNodes = {};
     private @Nullable Batch batch;
 
     public ClusterView(Fibers fibers, Shape shape, EngineSettings settings) {
@@ -48,6 +55,11 @@ public final class ClusterView {
         if (directive.term() < term || (directive.term() == term && directive.sequence() <= sequence)) {
             return false;
         }
+        if (directive.term() > term || fibers.now() - heardAt > STEADY_MILLIS) {
+            steadySince = fibers.now();
+        }
+        heardAt = fibers.now();
+        downNodes = directive.downNodes();
         coordinator = sender;
         term = directive.term();
         sequence = directive.sequence();
@@ -115,6 +127,13 @@ public final class ClusterView {
 
     public boolean isInContact() {
         return fibers.now() < contactUntil;
+    }
+
+    /** Tells whether the coordinator is sure to hear a node, and so is not about to move its partitions. */
+    public boolean vouchesFor(int node) {
+        return fibers.now() - heardAt <= STEADY_MILLIS
+                && heardAt - steadySince >= STEADY_MILLIS
+                && Arrays.stream(downNodes).noneMatch(down -> down == node);
     }
 
     public long clusterTime() {

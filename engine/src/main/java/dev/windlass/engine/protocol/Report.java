@@ -36,7 +36,7 @@ public record Report(
         return term != earlier.term
                 || epoch != earlier.epoch
                 || input.accepting != earlier.input.accepting
-                || input.pushingBack != earlier.input.pushingBack
+                || input.delayed.firstWindow != earlier.input.delayed.firstWindow
                 || input.sealedBelow != earlier.input.sealedBelow
                 || input.listedBelow() != earlier.input.listedBelow()
                 || loop.ready != earlier.loop.ready
@@ -49,16 +49,13 @@ public record Report(
      * The node's input.
      *
      * @param accepting whether all its partitions can log input
-     * @param pushingBack whether it has just refused or held up a client, for a reason that closing would not cure
-     * @param arriving the input that it has accepted in the last second
      * @param sealedBelow earlier windows are closed here, and all their input is logged and counted
      * @param waiting the first of those that have input here and are not published
      * @param firstOpen what it has logged so far for the first open window
      */
     public record Input(
             boolean accepting,
-            boolean pushingBack,
-            List<WindowCount> arriving,
+            Delayed delayed,
             long sealedBelow,
             List<WindowCount> waiting,
             WindowCount firstOpen,
@@ -70,6 +67,16 @@ public record Report(
                     : waiting.getLast().window() + 1;
         }
     }
+
+    /**
+     * The batches that the node knows to be on their way. {@link Long#MAX_VALUE} stands for no window and no time.
+     *
+     * @param any whether it is holding up a batch, or expects one back that was turned away
+     * @param firstWindow the first due window that any of them needs
+     * @param unreadSince the cluster's time at which the oldest that nobody has read was first turned away
+     * @param arriving the input that it has logged in the last second, behind which more may be queued
+     */
+    public record Delayed(boolean any, long firstWindow, long unreadSince, List<WindowCount> arriving) {}
 
     /**
      * The node's attempt in this epoch.

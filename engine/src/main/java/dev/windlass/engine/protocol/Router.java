@@ -4,6 +4,8 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.wire.Rpc;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -39,15 +41,16 @@ public final class Router {
         });
     }
 
+    /** Gives up at once on an owner that is well but cut from this node, since any other node can reach it. */
     public <R extends Record, Q extends Record & Request<R>> R callOwner(int partition, Q request) {
-        return withPlan(plan -> {
+        Optional<R> answer = withPlan(plan -> {
+            int owner = plan.owners()[partition];
             long since = plan.ownedSince()[partition];
-            return rpc.call(
-                    plan.owners()[partition],
-                    request,
-                    RESEND_MILLIS,
-                    () -> view.plan().ownedSince()[partition] == since);
+            BooleanSupplier wanted = () -> view.plan().ownedSince()[partition] == since && !isCutFrom(owner);
+            return isCutFrom(owner) ? Optional.empty() : Optional.of(rpc.call(owner, request, RESEND_MILLIS, wanted));
         });
+        return answer.orElseThrow(() -> EngineException.unavailable("This node cannot reach node "
+                + view.plan().owners()[partition] + ", which owns partition " + partition + ": ask another node"));
     }
 
     /** Repeats an attempt, each time with the latest plan, while it is "unavailable" and there is patience left. */
@@ -58,6 +61,10 @@ public final class Router {
             }
             return attempt.apply(view.plan());
         });
+    }
+
+    private boolean isCutFrom(int node) {
+        return rpc.isSilent(node) && view.vouchesFor(node);
     }
 
     private <T> T persist(long patienceMillis, Supplier<T> attempt) {

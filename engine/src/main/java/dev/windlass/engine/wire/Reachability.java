@@ -15,6 +15,9 @@ final class Reachability {
     /** Counting pings and not time means that a pause of this node accuses nobody. */
     private static final int UNREACHABLE_AFTER_PINGS = 6;
 
+    /** Soon enough to refuse a client before it gives up, and later than the coordinator notices a node that is down. */
+    private static final int SILENT_AFTER_PINGS = 4;
+
     private final Fibers fibers;
     private final Map<Integer, AtomicInteger> unansweredPings = new TreeMap<>();
 
@@ -42,6 +45,11 @@ final class Reachability {
 
     void heardFrom(int node) {
         unansweredPings.remove(node);
+    }
+
+    boolean isSilent(int node) {
+        AtomicInteger unanswered = unansweredPings.get(node);
+        return unanswered != null && unanswered.get() >= SILENT_AFTER_PINGS;
     }
 
     int[] unreachableNodes() {

@@ -135,6 +135,11 @@ public final class Rpc {
         return reachability.unreachableNodes();
     }
 
+    /** Tells whether a node has left a call, and then two seconds of pings, unanswered. */
+    public boolean isSilent(int node) {
+        return reachability.isSilent(node);
+    }
+
     /** Stops asking after nodes that are gone for good. */
     public void stopDoubting(Set<Integer> gone) {
         gone.forEach(reachability::heardFrom);

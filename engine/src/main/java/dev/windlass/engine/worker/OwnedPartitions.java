@@ -5,6 +5,7 @@ import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.ingest.Admission;
 import dev.windlass.engine.ingest.InputLog;
+import dev.windlass.engine.ingest.Outstanding;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
@@ -31,7 +32,7 @@ final class OwnedPartitions {
     OwnedPartitions(NodeContext node, Signal changed, Runnable onChange) {
         this.node = node;
         this.changed = changed;
-        this.admission = new Admission(node, this::inputLogs);
+        this.admission = new Admission(node, this::inputLogs, new Outstanding(node, onChange));
         this.shared = new Partition.Shared(
                 admission,
                 new Permits(node.fibers(), node.platform().scheduler().cores() + 1),
@@ -112,8 +113,7 @@ final class OwnedPartitions {
                 : logs.stream().mapToLong(InputLog::sealedBelow).reduce(firstOpen, Math::min);
         return new Report.Input(
                 partitions.values().stream().allMatch(Partition::isAccepting),
-                admission.isPushingBack(),
-                admission.arriving(),
+                admission.outstanding().report(),
                 sealedBelow,
                 WindowCount.merge(logs.stream()
                         .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())

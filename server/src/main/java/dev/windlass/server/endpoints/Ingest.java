@@ -57,7 +57,7 @@ record Ingest(Backend backend) {
         if (batch.rows().encodedBytes() > Submission.MAX_BYTES) {
             throw new Problem(413, "The body holds too many links for one batch: send its " + batch.size() + " in two");
         }
-        AccountFilter.Outcome now = denyList().apply(batch.rows());
+        AccountFilter.Outcome now = denyList(key).apply(batch.rows());
         Verdict verdict = engine.submit(new Submission(key, fingerprint, now.allowed(batch.rows()), now.note(), until));
         // The verdict may be that of an earlier request with this key, which met another list.
         BitSet denied = Arrays.equals(verdict.note(), now.note())
@@ -68,9 +68,9 @@ record Ingest(Backend backend) {
         reply.writeJson(json -> writeVerdicts(batch, denied, verdict, json));
     }
 
-    private AccountFilter denyList() throws InterruptedException {
+    private AccountFilter denyList(String key) throws InterruptedException {
         return backend.job().components().isPresent()
-                ? backend.services().denyList().inForce(backend::notePushBack)
+                ? backend.services().denyList().inForce(() -> backend.notePushBack(key))
                 : AccountFilter.EMPTY;
     }
 
@@ -116,8 +116,12 @@ record Ingest(Backend backend) {
     }
 
     /** A header's text has one character for each byte that was sent. */
+    static boolean isKey(String key) {
+        return !key.isEmpty() && key.length() <= MAX_KEY_BYTES;
+    }
+
     private static String checkKey(String key) {
-        if (key.isEmpty() || key.length() > MAX_KEY_BYTES) {
+        if (!isKey(key)) {
             throw new IllegalArgumentException("it has " + key.length() + " bytes, and needs 1 to " + MAX_KEY_BYTES);
         }
         return key;

@@ -1,6 +1,7 @@
 package dev.windlass.server.http;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
@@ -14,7 +15,7 @@ public final class Lane {
     private final String kind;
     private final int maxRequests;
     private final long maxBytes;
-    private final Runnable onRefusal;
+    private final Consumer<String> onRefusal;
     private int requests;
     private long bytes;
 
@@ -23,11 +24,11 @@ public final class Lane {
 
     /** Creates a lane for a {@code kind} of requests, which is named in the plural. */
     public Lane(String kind, int maxRequests, long maxBytes) {
-        this(kind, maxRequests, maxBytes, () -> {});
+        this(kind, maxRequests, maxBytes, _ -> {});
     }
 
-    /** Creates a lane that reports each refusal. {@code onRefusal} must not block. */
-    public Lane(String kind, int maxRequests, long maxBytes, Runnable onRefusal) {
+    /** Creates a lane that reports each refusal, with the request's idempotency key. {@code onRefusal} must not block. */
+    public Lane(String kind, int maxRequests, long maxBytes, Consumer<String> onRefusal) {
         this.onRefusal = onRefusal;
         this.kind = kind;
         this.maxRequests = maxRequests;
@@ -38,35 +39,42 @@ public final class Lane {
         return maxRequests;
     }
 
-    synchronized Pass enter() {
+    /** {@code key} is the request's idempotency key, or empty. */
+    synchronized Pass enter(String key) {
         if (requests == maxRequests) {
-            throw refusal("This node is already serving its limit of %d %s".formatted(maxRequests, kind));
+            throw refusal(key, "This node is already serving its limit of %d %s".formatted(maxRequests, kind));
         }
         long now = System.nanoTime();
         int maxRate = maxRequests * CALLS_A_SECOND_PER_PLACE;
         long aheadNanos = Math.max(0, paidUntilNanos - now) + SECOND_NANOS / maxRate;
         if (aheadNanos > SECOND_NANOS) {
-            throw refusal("This node is already serving its limit of %d %s a second".formatted(maxRate, kind));
+            throw refusal(key, "This node is already serving its limit of %d %s a second".formatted(maxRate, kind));
         }
         paidUntilNanos = now + aheadNanos;
         requests++;
-        return new Pass();
+        return new Pass(key);
     }
 
-    private Problem refusal(String detail) {
-        onRefusal.run();
+    private Problem refusal(String key, String detail) {
+        onRefusal.accept(key);
         return new Problem(HttpStatus.TOO_MANY_REQUESTS_429, detail);
     }
 
     /** One request's place in the lane. */
     final class Pass implements AutoCloseable {
+        private final String key;
         private long heldBytes;
+
+        private Pass(String key) {
+            this.key = key;
+        }
 
         /** A request that is alone always gets its memory, so that a small heap refuses no legal request for ever. */
         void reserve(long moreBytes) {
             synchronized (Lane.this) {
                 if (bytes + moreBytes > maxBytes && bytes > heldBytes) {
-                    throw refusal("The %d MiB that this node keeps for %s are in use".formatted(maxBytes >> 20, kind));
+                    throw refusal(
+                            key, "The %d MiB that this node keeps for %s are in use".formatted(maxBytes >> 20, kind));
                 }
                 bytes += moreBytes;
                 heldBytes += moreBytes;

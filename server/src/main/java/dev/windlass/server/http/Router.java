@@ -82,7 +82,8 @@ final class Router extends Handler.Abstract {
                 .orElseThrow(() -> noRoute(request));
         request.setAttribute(Route.class.getName(), route);
         Guard.Visit visit = guard.admit(arrival(request, route));
-        try (Lane.Pass pass = route.lane().enter()) {
+        String key = Objects.requireNonNullElse(request.getHeaders().get("Idempotency-Key"), "");
+        try (Lane.Pass pass = route.lane().enter(key)) {
             addCommonHeaders(response);
             Call call = new Call(request, route.argument(path), pass, visit);
             call.requireOnlyWhatIsTakenBy(route);

@@ -66,7 +66,7 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
-    public void notePushBack() {
+    public void notePushBack(String key) {
         pushBacks.incrementAndGet();
     }
 

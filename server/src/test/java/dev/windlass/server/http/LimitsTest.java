@@ -53,13 +53,13 @@ class LimitsTest {
         long startNanos = System.nanoTime();
         int admitted = 0;
         Throwable refusal;
-        while ((refusal = catchThrowable(() -> lane.enter().close())) == null) {
+        while ((refusal = catchThrowable(() -> lane.enter("").close())) == null) {
             admitted++;
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
 
         assertThat(refusal).hasMessageContaining("200 calls a second");
         assertThat(admitted).isBetween(200, (int) (200 * (1 + seconds)));
-        RunningCluster.await("room", () -> catchThrowable(() -> lane.enter().close()) == null);
+        RunningCluster.await("room", () -> catchThrowable(() -> lane.enter("").close()) == null);
     }
 }

@@ -22,6 +22,8 @@ final class Caller {
     private final Cluster cluster;
     private final World world;
     private boolean retriesAtRandom;
+    private int retryAfterMillis;
+    private int refusals;
     private String lastRefusal = "none";
 
     Caller(Cluster cluster) {
@@ -44,6 +46,7 @@ final class Caller {
             try {
                 answer.complete(Optional.ofNullable(call.apply(engine)));
             } catch (EngineException e) {
+                refusals++;
                 lastRefusal = name + " on node " + node + ": " + e.getMessage();
                 Invariant.CALLS_END.check(isTemporary(e), () -> e.reason() + " from " + lastRefusal);
                 answer.complete(Optional.empty());
@@ -61,6 +64,14 @@ final class Caller {
         retriesAtRandom = true;
     }
 
+    void retryAfter(int millis) {
+        retryAfterMillis = millis;
+    }
+
+    int refusals() {
+        return refusals;
+    }
+
     /** Tries the nodes in turn, from a random one, until one answers. */
     <T> T insist(IntFunction<Optional<T>> attempt) {
         for (int node = cluster.anyNode();
@@ -72,7 +83,7 @@ final class Caller {
             if (answer.isPresent()) {
                 return answer.get();
             }
-            world.sleep(world.random().nextInt(1, MAX_BACK_OFF_MILLIS));
+            world.sleep(Math.max(retryAfterMillis, world.random().nextInt(1, MAX_BACK_OFF_MILLIS)));
         }
     }
 

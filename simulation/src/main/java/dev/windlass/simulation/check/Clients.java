@@ -37,6 +37,16 @@ public final class Clients {
         caller.retryAtRandom();
     }
 
+    /** Has a call that gets no answer wait at least this long before it is made again. */
+    public void retryAfter(int millis) {
+        caller.retryAfter(millis);
+    }
+
+    /** Returns how many calls a node has turned away. */
+    public int refusals() {
+        return caller.refusals();
+    }
+
     public Writer writer() {
         return writer;
     }

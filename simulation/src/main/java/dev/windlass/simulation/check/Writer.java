@@ -32,6 +32,7 @@ public final class Writer {
     private final Caller caller;
     private final Watermark watermark;
     private final Audit audit;
+    private double unreadChance;
 
     Writer(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
         this.cluster = cluster;
@@ -40,6 +41,11 @@ public final class Writer {
         this.caller = caller;
         this.watermark = watermark;
         this.audit = audit;
+    }
+
+    /** Has nodes turn a share of the batches away before they have read them, as a busy HTTP server does. */
+    public void refuseUnread(double chance) {
+        unreadChance = chance;
     }
 
     /** Sends one random record for each time, under a new key. */
@@ -72,6 +78,10 @@ public final class Writer {
 
     private Optional<Verdict> attempt(int node, Batch batch) {
         return caller.ask(node, "submit " + batch.key(), engine -> {
+            if (unreadChance > 0 && world.chance(unreadChance)) {
+                engine.notePushBack(batch.key());
+                throw new EngineException(EngineException.Reason.OVERLOADED, "The batch was not read");
+            }
             Verdict verdict = engine.submit(batch.attempt(FINGERPRINT));
             world.log("client: " + batch.key() + " accepts " + Batch.describe(verdict));
             check(node, batch, verdict);

@@ -1,0 +1,46 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.wire.Message;
+
+/** Takes a client's submissions to the owners of their keys. Its methods are for threads that are not fibers. */
+public final class Gateway {
+    private final NodeContext node;
+    private final Outstanding outstanding;
+
+    /** Tells a key's owner, which knows the batch's window if it has refused it before, and will see its retry. */
+    record RefusedUnread(String key) implements Message {}
+
+    public Gateway(NodeContext node, Outstanding outstanding) {
+        this.node = node;
+        this.outstanding = outstanding;
+        node.rpc().serveNotices(RefusedUnread.class, (_, notice) -> outstanding.noteUnread(notice.key()));
+    }
+
+    public Verdict submit(Submission submission) {
+        Submit request = new Submit(partitionOf(submission.key()), submission);
+        long[] windows = Part.windowsOf(submission.records(), _ -> true, node.settings());
+        return node.fibers()
+                .enter(() -> outstanding.during(
+                        submission.key(), windows, () -> node.router().callOwner(request.partition(), request)));
+    }
+
+    /** Notes that the batch with this key has been turned away before it was read. It does not block. */
+    public void noteRefusedUnread(String key) {
+        node.fibers().spawn(() -> node.rpc().tell(keeperOf(key), new RefusedUnread(key)));
+    }
+
+    /** This node stands in for an owner that it cannot reach. */
+    private int keeperOf(String key) {
+        Plan plan = node.view().plan();
+        int owner = plan.epoch() == 0 ? node.id() : plan.owners()[partitionOf(key)];
+        return node.rpc().isSilent(owner) ? node.id() : owner;
+    }
+
+    private int partitionOf(String key) {
+        return Submit.partitionOf(key, node.settings().partitions());
+    }
+}

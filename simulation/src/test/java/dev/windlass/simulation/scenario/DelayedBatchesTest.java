@@ -1,0 +1,219 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import dev.windlass.simulation.workload.Sums;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A window waits for the batches that the cluster has delayed, and for no others. */
+class DelayedBatchesTest {
+    /** A hundredth of 256 MB, for batches of a hundredth of 25,000 links. */
+    private static final long SMALL_MEMORY_BYTES = (256 << 20) / 100;
+
+    private static final int BATCH_RECORDS = 250;
+
+    private long lateRecords;
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("seeds", 3));
+    }
+
+    static Stream<Arguments> seedsAndSharesRefusedUnread() {
+        return seeds().boxed().flatMap(seed -> Stream.of(Arguments.of(seed, 0.0), Arguments.of(seed, 0.3)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seedsAndSharesRefusedUnread")
+    void pushBackMakesNoRecordLate(int seed, double unread) {
+        Scenario s = smallNodes(seed);
+        s.run(() -> {
+            s.clients.writer().refuseUnread(unread);
+            produce(s, 25, 20_000);
+
+            assertThat(s.clients.refusals()).isPositive();
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seedsAndSharesRefusedUnread")
+    void anOutageThatQueuesMoreThanFitsInMemoryMakesNoRecordLate(int seed, double unread) {
+        Scenario s = smallNodes(seed);
+        s.run(() -> {
+            s.clients.writer().refuseUnread(unread);
+            s.world.after(5_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 20_000)));
+            produce(s, 83, 90_000);
+
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aBrokenLinkBetweenTwoWorkersMakesNoRecordLate(int seed) {
+        Scenario s = onWallClock(seed);
+        s.run(() -> {
+            s.world.after(2_000_000, () -> s.cluster.site().topology().cut(List.of(2, 3), List.of(2, 3)));
+            produce(s, 100, 30_000);
+
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aNodeThatIsCutFromAnOwnerRefusesBeforeItsClientGivesUp(int seed) {
+        Scenario s = onWallClock(seed);
+        s.run(() -> {
+            s.cluster.site().topology().cut(List.of(2, 3), List.of(2, 3));
+            assertThat(longestAnswerMillis(s, 3, "first")).isBetween(1L, 2_900L);
+
+            s.world.sleep(10_000);
+            assertThat(s.clients.status().nodes().get(3).state()).isEqualTo(ClusterStatus.NodeState.EXCLUDED);
+            assertThat(longestAnswerMillis(s, 3, "second")).isLessThan(500);
+        });
+    }
+
+    @Test
+    void refusingBatchesForLaterWindowsHoldsNoEarlierOne() {
+        Scenario s = smallNodes(1);
+        s.windowMillis = 10_000;
+        s.run(() -> {
+            long window = s.cluster.settings().windowOf(s.clients.watermark().now());
+            long dueAt = s.cluster.settings().startOf(window + 1) + s.grace.toMillis();
+            for (int batch = 0; batch < 200; batch++) {
+                s.world.start(() -> s.submit(window + 2, BATCH_RECORDS));
+            }
+            s.clients.publish(window);
+
+            assertThat(s.clients.refusals()).isPositive();
+            assertThat(s.clients.watermark().now() - dueAt).isLessThan(500);
+        });
+    }
+
+    @Test
+    void aNodeThatDiesInTheGraceCostsNoMoreThanTheTimeWithoutIngest() {
+        Scenario s = onWallClock(1);
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        s.run(() -> {
+            long window = s.cluster.settings().windowOf(s.clients.watermark().now());
+            long dueAt = s.cluster.settings().startOf(window + 1) + s.grace.toMillis();
+            s.world.sleep(dueAt - 1_000 - s.clients.watermark().now());
+            long epoch = s.clients.status().epoch();
+            s.cluster.process(3).kill();
+            long killedAt = s.world.millis();
+            s.await(
+                    "take input again",
+                    () -> s.clients
+                            .reader()
+                            .status(0)
+                            .filter(status -> status.epoch() > epoch && status.ready())
+                            .isPresent());
+            long downMillis = s.world.millis() - killedAt;
+            s.await("publish", () -> s.clients.reader().latest(0).orElse(0L) >= window);
+
+            // The second is the time in which a client that met the dying node comes back.
+            assertThat(s.clients.watermark().now() - dueAt).isLessThan(Math.max(downMillis, 1_000) + 500);
+        });
+    }
+
+    @Test
+    void stragglersInEveryBatchHoldNoWindow() {
+        Scenario s = onWallClock(1);
+        s.run(() -> {
+            s.world.sleep(5_000);
+            for (int batch = 0; batch < 2_000; batch++) {
+                long[] times = new long[100];
+                Arrays.fill(times, s.clients.watermark().now());
+                times[0] -= s.world.random().nextInt(5_000);
+                s.world.start(() -> s.clients.writer().submitAt(times));
+                s.world.sleep(2);
+            }
+
+            assertThat(s.clients.status().firstOpenWindow())
+                    .isGreaterThanOrEqualTo(
+                            s.cluster.settings().windowOf(s.clients.watermark().now() - 1_200));
+        });
+    }
+
+    private static Scenario onWallClock(int seed) {
+        Scenario s = new Scenario(seed);
+        s.clock = ClockMode.WALL;
+        s.workload = new Sums(40, 1, 2, false);
+        return s;
+    }
+
+    private static Scenario smallNodes(int seed) {
+        Scenario s = onWallClock(seed);
+        s.nodes = 3;
+        s.partitions = 6;
+        s.windowMillis = 2_000;
+        s.grace = Duration.ofSeconds(5);
+        s.memoryBytes = SMALL_MEMORY_BYTES;
+        return s;
+    }
+
+    /** Sends each batch the moment that it is made, whatever has become of the others, and again a second after a refusal. */
+    private void produce(Scenario s, int everyMillis, int forMillis) {
+        s.clients.retryAfter(1_000);
+        List<CompletableFuture<Void>> senders = new ArrayList<>();
+        for (int batch = 0; batch < forMillis / everyMillis; batch++) {
+            s.world.sleep(everyMillis);
+            long now = s.clients.watermark().now();
+            long[] times = LongStream.range(0, BATCH_RECORDS)
+                    .map(record -> now - record * everyMillis / BATCH_RECORDS)
+                    .toArray();
+            senders.add(s.world.fork(() -> {
+                Verdict verdict = s.clients.writer().submitAt(times);
+                lateRecords += Arrays.stream(times)
+                        .filter(time -> !verdict.accepts(time))
+                        .count();
+            }));
+        }
+        s.clients.expect("get all verdicts", () -> senders.forEach(CompletableFuture::join));
+    }
+
+    private void assertNoneIsLateAndWindowsCatchUp(Scenario s) {
+        assertThat(lateRecords).as("late records").isZero();
+        s.world.sleep(3_000);
+        long due = s.cluster.settings().windowOf(s.clients.watermark().now() - s.grace.toMillis());
+        assertThat(s.clients.status().firstOpenWindow()).isGreaterThanOrEqualTo(due - 1);
+        s.clients.verify(3);
+    }
+
+    /** Sends empty batches for all partitions through one node. */
+    private static long longestAnswerMillis(Scenario s, int node, String keyPrefix) {
+        long start = s.world.millis();
+        int[] unanswered = {50};
+        IntStream.range(0, unanswered[0])
+                .forEach(number -> s.cluster.process(node).start(() -> {
+                    try {
+                        Rows none = new Rows(s.cluster.plan().inputWidth());
+                        s.cluster.engine(node).submit(new Submission(keyPrefix + number, 1, none, new byte[0]));
+                    } catch (EngineException e) {
+                        assertThat(e.reason()).isEqualTo(EngineException.Reason.UNAVAILABLE);
+                    }
+                    unanswered[0]--;
+                }));
+        s.await("answer", () -> unanswered[0] == 0);
+        return s.world.millis() - start;
+    }
+}
