@@ -214,11 +214,11 @@ final class Membership {
     private Optional<Integer> stuckMember(Plan plan) {
         List<Integer> troubled = plan.members().stream()
                 .map(Plan.Member::node)
-                .filter(node -> roster.troubledRounds(node) > 0)
+                .filter(node -> roster.live(node).filter(report -> !report.trouble().isEmpty()).isPresent())
                 .toList();
         if (plan.members().size() == 1
                 || troubled.size() != 1
-                || roster.troubledRounds(troubled.getFirst())
+                || roster.roundsAloneInTrouble(troubled.getFirst())
                         < STUCK_AFTER_ROUNDS * roster.patience().factor()
                 || fibers.now() < nextStuckAt) {
             return Optional.empty();

@@ -78,6 +78,7 @@ final class Roster {
         round++;
         List<Entry> listed = nodes().mapToObj(this::entry).toList();
         patience.startRound(listed.stream().filter(entry -> !entry.down).mapToInt(entry -> entry.silentRounds + 1));
+        long troubled = listed.stream().filter(entry -> !entry.down && entry.isTroubled()).count();
         for (Entry entry : listed) {
             entry.silentRounds++;
             // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.
@@ -86,8 +87,11 @@ final class Roster {
             entry.down |= silentRounds > (long) DOWN_AFTER_ROUNDS * patience.factor();
             entry.complainingRounds =
                     entry.report == null || entry.report.unreachable().length == 0 ? 0 : entry.complainingRounds + 1;
-            entry.troubledRounds =
-                    entry.report == null || entry.report.trouble().isEmpty() ? 0 : entry.troubledRounds + 1;
+            if (!entry.isTroubled()) {
+                entry.roundsAloneInTrouble = 0;
+            } else if (troubled == 1) {
+                entry.roundsAloneInTrouble++;
+            }
         }
     }
 
@@ -160,8 +164,9 @@ final class Roster {
                 : new int[0];
     }
 
-    int troubledRounds(int node) {
-        return entry(node).troubledRounds;
+    /** Leaves out the rounds in which others could not use storage either, since one of them must recover last. */
+    int roundsAloneInTrouble(int node) {
+        return entry(node).roundsAloneInTrouble;
     }
 
     boolean hearsMajorityOfVoters() {
@@ -199,12 +204,16 @@ final class Roster {
         long heardAt;
         long clockOffset;
         int silentRounds;
-        int troubledRounds;
+        int roundsAloneInTrouble;
         int complainingRounds;
         boolean down;
 
         Entry(long heardAt) {
             this.heardAt = heardAt;
+        }
+
+        boolean isTroubled() {
+            return report != null && !report.trouble().isEmpty();
         }
     }
 }

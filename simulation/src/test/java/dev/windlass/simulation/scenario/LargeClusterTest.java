@@ -1,18 +1,20 @@
 package dev.windlass.simulation.scenario;
 
+import java.util.regex.Pattern;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.simulation.workload.Components;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What only a large cluster does: it spares its voters, and relays messages over several hops. */
 class LargeClusterTest {
     private static final int WINDOWS = 4;
+    private static final Pattern PLAN = Pattern.compile("Epoch \\d+: (\\d+) of");
 
     @ParameterizedTest
     @ValueSource(ints = {40, 72})
@@ -41,9 +43,10 @@ class LargeClusterTest {
         });
     }
 
-    @Test
-    void afterAPowerCutAFewEarlyNodesGetNoWorkAndTheLateOnesJoinTogether() {
-        Scenario s = new Scenario(1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void afterAPowerCutAFewEarlyNodesGetNoWorkAndTheLateOnesJoinTogether(int seed) {
+        Scenario s = new Scenario(seed);
         s.nodes = 40;
         s.partitions = 40;
         s.run(() -> {
@@ -63,8 +66,18 @@ class LargeClusterTest {
                 s.world.sleep(300);
             }
             s.clients.awaitHealth();
-            // One plan lets all 15 in. The last node that still waits for their copies may be dropped, and return.
-            assertThat(s.clients.status().epoch()).isBetween(epoch + 2, epoch + 4);
+            // No plan drops a node, and one lets all 15 in. It takes the voters' partitions, and one more evens out.
+            assertThat(membersOfEachPlan(s)).startsWith(40, 25, 40).hasSizeLessThanOrEqualTo(4).endsWith(40);
         });
+    }
+
+    /** Reads the log, because the status would miss a plan that lasts only milliseconds. */
+    private static List<Integer> membersOfEachPlan(Scenario s) {
+        List<Integer> members = PLAN.matcher(s.world.runLog().lastLines(Integer.MAX_VALUE))
+                .results()
+                .map(plan -> Integer.valueOf(plan.group(1)))
+                .toList();
+        assertThat(members).hasSize((int) s.clients.status().epoch());
+        return members;
     }
 }
