@@ -33,8 +33,8 @@ final class Load implements AutoCloseable {
     private final Map<Long, Long> parents = new HashMap<>();
     private final Map<Batch, Verdict> verdicts = new LinkedHashMap<>();
     private final List<List<String>> linksByWindow = new ArrayList<>();
-    private final FutureTask<Void> sender = new FutureTask<>(this::send);
     private final WindlassClient client;
+    private FutureTask<Void> sender;
     private volatile boolean stopped;
     private volatile int published;
 
@@ -44,6 +44,13 @@ final class Load implements AutoCloseable {
                 List.of(url),
                 ClientOptions.defaults().withLogin(cluster.login()).withPatience(PATIENCE));
         client.status();
+        resume();
+    }
+
+    /** Starts sending, at first or after {@link #stop}. */
+    void resume() {
+        stopped = false;
+        sender = new FutureTask<>(this::send);
         Thread.ofPlatform().daemon().start(sender);
     }
 

@@ -4,6 +4,7 @@ import static dev.windlass.server.support.RunningCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.NodeListing;
+import dev.windlass.client.Token;
 import dev.windlass.cluster.Departure;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DurableFiles;
@@ -115,13 +116,23 @@ class ResizeIT {
             assertThat(load.client().status().nodes()).hasSize(5);
 
             // Three nodes could not write with one down.
-            kill(0);
+            JsonNode firstDown = kill(0);
             load.stop();
             load.verify();
 
-            // Only five votes leave a majority without two of the first three, and each listing needs a majority.
-            kill(1);
+            // Only five votes leave a majority without two of the first three, and so can store a token.
+            load.resume();
+            load.awaitProgress();
+            JsonNode secondDown = kill(1);
             assertThat(inState(load, "member")).hasSize(5);
+            load.client().tokens().create("made-with-two-down", List.of("read"));
+
+            // Windows may wait now, for a ledger with copies on both. They must go on by themselves, with nothing lost.
+            restart(firstDown);
+            restart(secondDown);
+            load.stop();
+            load.verify();
+            assertThat(load.client().tokens().list()).extracting(Token::name).contains("made-with-two-down");
             assertThat(dataOf(before.get(0)).resolve("audit/admin.jsonl"))
                     .content()
                     .contains("/v1/nodes/");
