@@ -43,7 +43,8 @@ public final class JobCode {
         return result;
     }
 
-    private static EngineException failure(String place, Throwable thrown) {
+    /** For a caller that has caught what a job threw, because some of it has another meaning there. */
+    public static EngineException failure(String place, Throwable thrown) {
         try {
             // A throwable's methods are the job's code too. Trying them here makes it safe to log.
             thrown.printStackTrace(new PrintWriter(Writer.nullWriter()));

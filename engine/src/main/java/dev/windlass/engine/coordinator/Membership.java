@@ -214,7 +214,9 @@ final class Membership {
     private Optional<Integer> stuckMember(Plan plan) {
         List<Integer> troubled = plan.members().stream()
                 .map(Plan.Member::node)
-                .filter(node -> roster.live(node).filter(report -> !report.trouble().isEmpty()).isPresent())
+                .filter(node -> roster.live(node)
+                        .filter(report -> !report.trouble().isEmpty())
+                        .isPresent())
                 .toList();
         if (plan.members().size() == 1
                 || troubled.size() != 1

@@ -78,7 +78,9 @@ final class Roster {
         round++;
         List<Entry> listed = nodes().mapToObj(this::entry).toList();
         patience.startRound(listed.stream().filter(entry -> !entry.down).mapToInt(entry -> entry.silentRounds + 1));
-        long troubled = listed.stream().filter(entry -> !entry.down && entry.isTroubled()).count();
+        long troubled = listed.stream()
+                .filter(entry -> !entry.down && entry.isTroubled())
+                .count();
         for (Entry entry : listed) {
             entry.silentRounds++;
             // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.

@@ -37,10 +37,19 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
 
     /** Stops a node that would misread the cluster's data. */
     public void requireSameAs(Shape stored) {
+        if (!state.equals(stored.state)) {
+            throw new IllegalStateException("A cluster's job cannot change its input or its stores. This one adds "
+                    + stateNotIn(stored) + " and lacks " + stored.stateNotIn(this)
+                    + ". Start the earlier job again, or run this one on a new cluster");
+        }
         if (!equals(stored)) {
             throw new IllegalStateException("The cluster was created with " + stored.describe()
                     + ", but this node was started with " + describe());
         }
+    }
+
+    private List<String> stateNotIn(Shape other) {
+        return state.stream().filter(part -> !other.state.contains(part)).toList();
     }
 
     public String describe() {

@@ -54,12 +54,10 @@ record Jobs(Backend backend) {
     private <K, V> Map<String, Object> entry(StoreColumns<K, V> store, Call call) {
         K key = Problem.onBadInput(() -> store.parseKey(name -> call.requiredParameter(name, text -> text)));
         long window = backend.windowFor(call);
-        V value = store.store()
-                .in(backend.engine().open(window))
-                .get(key)
+        List<Object> found = store.entry(backend.engine().open(window), key)
                 .orElseThrow(() -> new Problem(404, "The key has no value in window " + window).with("window", window));
         Map<String, Object> entry = new LinkedHashMap<>(Map.of("window", window));
-        Iterator<Object> values = store.values(key, value).iterator();
+        Iterator<Object> values = found.iterator();
         store.names().forEach(name -> entry.put(name, values.next()));
         return entry;
     }

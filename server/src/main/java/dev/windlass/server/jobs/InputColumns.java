@@ -4,6 +4,8 @@ import dev.windlass.api.Column;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SourceFormat;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.JobCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -79,6 +81,7 @@ public final class InputColumns {
      * Adds a record, if the record's own constructor takes it.
      *
      * @throws IllegalArgumentException if it is not valid, in which case nothing is added
+     * @throws EngineException if the constructor throws an error, which says nothing about the record
      */
     public void add(Rows out, long time, Filler filler) {
         int row = out.add(time);
@@ -98,6 +101,9 @@ public final class InputColumns {
         } catch (RuntimeException e) {
             out.truncate(row);
             throw new IllegalArgumentException(Objects.requireNonNullElse(e.getMessage(), e.toString()), e);
+        } catch (Error e) {
+            out.truncate(row);
+            throw JobCode.failure("The job failed to check a record", e);
         }
     }
 

@@ -5,10 +5,12 @@ import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.SourceFormat;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.JobCode;
 import dev.windlass.examples.Examples;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -64,8 +66,12 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
             throw e;
         } catch (IllegalArgumentException e) {
             throw new CommandFailure("Cannot start " + name + ". " + e.getMessage(), e);
-        } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {
-            throw new CommandFailure("Cannot start " + name + ": " + (e.getCause() == null ? e : e.getCause()), e);
+        } catch (Throwable e) {
+            Throwable cause = e instanceof InvocationTargetException wrapper ? wrapper.getTargetException() : e;
+            throw new CommandFailure(
+                    String.valueOf(
+                            JobCode.failure("Cannot start " + name, cause).getMessage()),
+                    e);
         }
     }
 

@@ -10,13 +10,18 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Schema;
 import dev.windlass.api.keyed.Store;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.JobCode;
 import dev.windlass.server.text.Excerpts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A store as a table. Its columns are {@code key} and {@code value}, or for a record {@code key.NAME} and {@code
@@ -53,11 +58,21 @@ public record StoreColumns<K, V>(Store<K, V> store) {
             String name = names().get(field);
             new Column(name, store.keys().columns().get(field).type()).parse(texts.apply(name), key, field);
         }
-        return store.keys().read(key, 0);
+        try {
+            return store.keys().read(key, 0);
+        } catch (IllegalArgumentException refusal) {
+            throw refusal;
+        } catch (Throwable thrown) {
+            throw JobCode.failure("The job failed to make a key of the store '" + store.name() + "'", thrown);
+        }
     }
 
-    /** Returns the values of a pair's columns, as boxed primitives and strings. */
-    public List<Object> values(K key, V value) {
+    /** Returns the values of an entry's columns, as boxed primitives and strings, if the key has one. */
+    public Optional<List<Object>> entry(PublishedWindow window, K key) {
+        return reading(() -> store.in(window).get(key).map(value -> values(key, value)));
+    }
+
+    private List<Object> values(K key, V value) {
         List<Object> values = new ArrayList<>();
         addValues(store.keys(), key, values);
         addValues(store.values(), value, values);
@@ -69,10 +84,25 @@ public record StoreColumns<K, V>(Store<K, V> store) {
         // Closing would end a reply, and so make a failed export look whole.
         CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(new OutputStreamWriter(out, UTF_8));
         csv.writeRecord(names());
-        store.in(window)
-                .forEach((key, value) -> csv.writeRecord(
-                        values(key, value).stream().map(Object::toString).toList()));
-        csv.flush();
+        reading(() -> {
+                    store.in(window)
+                            .forEach((key, value) -> csv.writeRecord(values(key, value).stream()
+                                    .map(Object::toString)
+                                    .toList()));
+                    return csv;
+                })
+                .flush();
+    }
+
+    /** Reading runs the constructors and accessors of the job's records, between calls to the cluster and the client. */
+    private <T> T reading(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (EngineException | UncheckedIOException notTheJobs) {
+            throw notTheJobs;
+        } catch (Throwable thrown) {
+            throw JobCode.failure("The job failed to read the store '" + store.name() + "'", thrown);
+        }
     }
 
     private static List<String> namesOf(String prefix, Schema<?> schema) {

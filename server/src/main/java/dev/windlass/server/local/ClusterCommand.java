@@ -74,12 +74,25 @@ public final class ClusterCommand implements Callable<Integer> {
             System.err.printf(
                     "windlass: %s %d node(s), listed in %s. Ctrl-C stops them.%n",
                     stored.isPresent() ? "resuming" : "starting", cluster.urls().size(), directory.listing());
-            if (cluster.awaitReady()) {
+            if (awaitReady(cluster, directory, stored)) {
                 System.out.println("Ready at " + cluster.urls().getFirst());
             }
             cluster.supervise();
         }
         return 0;
+    }
+
+    /** Settings that the nodes have refused must not be the ones with which the next run resumes. */
+    private static boolean awaitReady(LocalCluster cluster, ClusterDirectory directory, Optional<Settings> before)
+            throws IOException, InterruptedException {
+        try {
+            return cluster.awaitReady();
+        } catch (CommandFailure e) {
+            if (before.isPresent()) {
+                directory.writeSettings(before.get());
+            }
+            throw e;
+        }
     }
 
     private Settings settings(Optional<Settings> stored, Optional<NodeList> agreed) {

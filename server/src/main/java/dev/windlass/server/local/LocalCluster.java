@@ -2,10 +2,7 @@ package dev.windlass.server.local;
 
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.Login;
-import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.client.WindlassException;
-import dev.windlass.cluster.Departure;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
@@ -18,9 +15,6 @@ import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.security.Credentials;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -41,19 +36,15 @@ final class LocalCluster {
         void run() throws IOException;
     }
 
-    private record Started(Process process, List<String> command) {}
-
     private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(250);
     private static final Duration READY_POLL = Duration.ofMillis(100);
-
-    /** A process with a lower status has ended by its own choice, and has logged why. */
-    private static final int FIRST_SIGNAL_STATUS = 128;
 
     private final ClusterDirectory directory;
     private final Settings settings;
     private final boolean secure;
-    private final Map<Node, Started> started = new HashMap<>();
+    private final Map<Node, NodeProcess> started = new HashMap<>();
     private final RareLog complaints = new RareLog(LoggerFactory.getLogger(LocalCluster.class));
+    private final CompletableFuture<Void> startIsOver = new CompletableFuture<>();
     private List<Node> listed = List.of();
     private volatile LocalNodes nodes;
     private volatile boolean stopped;
@@ -104,19 +95,23 @@ final class LocalCluster {
         }
     }
 
-    /** Waits until all nodes are up and take links, and returns true, or until one has ended, and returns false. */
+    /**
+     * Waits until all nodes are up and take links, and returns true, or until one has died, and returns false.
+     *
+     * @throws CommandFailure if a node gives up before it has been up, since the others might wait for it for ever
+     */
     boolean awaitReady() throws IOException, InterruptedException {
         ClientOptions options =
                 ClientOptions.defaults().withPatience(READY_POLL).withLogin(Login.toLocalCluster(directory.root()));
         try (WindlassClient client = new WindlassClient(urls(), options)) {
-            while (!isReady(client)) {
-                followChanges();
-                if (!nodes.members().stream().allMatch(this::isAlive)) {
-                    return false;
-                }
+            Readiness readiness = new Readiness(client);
+            boolean ready = readiness.check();
+            while (!ready && !hasLostNode(readiness)) {
                 Thread.sleep(READY_POLL);
+                ready = readiness.check();
             }
-            return true;
+            startIsOver.complete(null);
+            return ready;
         }
     }
 
@@ -146,17 +141,21 @@ final class LocalCluster {
         return started.containsKey(node) && started.get(node).process().isAlive();
     }
 
-    private static boolean isReady(WindlassClient client) {
-        try {
-            Status status = client.status();
-            return (status.ready() || client.backups().isRestoring())
-                    && status.nodes().stream().allMatch(node -> "up".equals(node.state()));
-        } catch (WindlassException e) {
-            if (e.status() == HttpURLConnection.HTTP_UNAUTHORIZED) {
-                throw new CommandFailure("credentials/admin.token has been revoked. Delete it to get a new one.", e);
+    private synchronized boolean hasLostNode(Readiness readiness) {
+        // In this order, since a node that has left the cluster ends only once the list without it is stored.
+        List<Node> ended =
+                nodes.members().stream().filter(node -> !isAlive(node)).toList();
+        followChanges();
+        List<Node> lost = nodes.members().stream()
+                .filter(node -> ended.contains(node) && !isAlive(node))
+                .toList();
+        for (Node node : lost) {
+            NodeProcess process = started.get(node);
+            if (process != null && process.hasGivenUp() && !readiness.hasBeenUp(node.id())) {
+                throw new CommandFailure("The cluster did not start: node " + node.id() + " " + process.describeEnd());
             }
-            return false;
         }
+        return !lost.isEmpty();
     }
 
     private synchronized void followChanges() {
@@ -170,7 +169,7 @@ final class LocalCluster {
                 nodes = next;
                 started.keySet().retainAll(next.membersAndNewcomers());
             }
-            started.values().removeIf(node -> hasAskedForRestart(node.process()));
+            started.values().removeIf(NodeProcess::hasAskedForRestart);
             if (startMissingNodes() || !nodes.members().equals(listed)) {
                 writeListing();
             }
@@ -198,23 +197,16 @@ final class LocalCluster {
         }
     }
 
-    private static boolean hasAskedForRestart(Process process) {
-        return !process.isAlive() && process.exitValue() == Departure.START_AGAIN;
-    }
-
     /** Tells whether there were any. */
     private boolean startMissingNodes() throws IOException {
         List<Node> missing = nodes.membersAndNewcomers().stream()
                 .filter(node -> !started.containsKey(node))
                 .toList();
         for (Node node : missing) {
-            List<String> command = command(node);
-            Process process = new ProcessBuilder(command)
-                    .redirectErrorStream(true)
-                    .redirectOutput(Redirect.appendTo(directory.log(node.name()).toFile()))
-                    .start();
-            started.put(node, new Started(process, command));
-            var _ = process.onExit().thenRun(() -> reportEnd(node, process.exitValue()));
+            NodeProcess process = NodeProcess.start(command(node), directory.log(node.name()));
+            started.put(node, process);
+            // A start that fails names one node's reason, and not the same again for each of the others.
+            var _ = process.process().onExit().runAfterBoth(startIsOver, () -> reportEnd(node, process));
         }
         return !missing.isEmpty();
     }
@@ -222,7 +214,7 @@ final class LocalCluster {
     private void writeListing() throws IOException {
         List<NodeEntry> entries = new ArrayList<>();
         for (Node node : nodes.members()) {
-            Started last = Objects.requireNonNull(started.get(node));
+            NodeProcess last = Objects.requireNonNull(started.get(node));
             // Another tool may have started the node again.
             long pid = last.process().isAlive()
                     ? last.process().pid()
@@ -240,20 +232,9 @@ final class LocalCluster {
         listed = nodes.members();
     }
 
-    private void reportEnd(Node node, int status) {
-        if (stopped) {
-            return;
-        }
-        Path log = directory.log(node.name());
-        System.err.printf("windlass: node %d ended with status %d. Its log is %s%n", node.id(), status, log);
-        if (status < FIRST_SIGNAL_STATUS) {
-            try (Stream<String> lines = Files.lines(log)) {
-                lines.filter(line -> !line.startsWith("\t"))
-                        .reduce((_, later) -> later)
-                        .ifPresent(last -> System.err.println("  " + last));
-            } catch (IOException | UncheckedIOException e) {
-                System.err.println("  The log cannot be read: " + e.getMessage());
-            }
+    private void reportEnd(Node node, NodeProcess process) {
+        if (!stopped) {
+            System.err.println("windlass: node " + node.id() + " " + process.describeEnd());
         }
     }
 

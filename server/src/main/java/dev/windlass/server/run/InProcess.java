@@ -2,9 +2,7 @@ package dev.windlass.server.run;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.local.LocalRunner;
-import dev.windlass.server.CommandFailure;
 import dev.windlass.server.jobs.StoreColumns;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -36,12 +34,8 @@ final class InProcess implements Runner {
 
     @Override
     public void add(long window, List<Rows> batches) {
-        try {
-            runner.run(window, batches);
-            lastWindow = window;
-        } catch (EngineException e) {
-            throw new CommandFailure(String.valueOf(e.getMessage()), e);
-        }
+        runner.run(window, batches);
+        lastWindow = window;
     }
 
     @Override

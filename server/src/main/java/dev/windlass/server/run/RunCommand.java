@@ -3,6 +3,7 @@ package dev.windlass.server.run;
 import dev.windlass.api.JobPlan;
 import dev.windlass.client.WindlassException;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.examples.Examples;
 import dev.windlass.server.CommandFailure;
@@ -91,7 +92,7 @@ public final class RunCommand implements Callable<Integer> {
                 throw new CommandFailure(tally.summary());
             }
             runner.export(store, out);
-        } catch (WindlassException e) {
+        } catch (WindlassException | EngineException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
         print(results, Examples.BY_NAME.containsKey(name) && store.names().equals(List.of("key", "value")));

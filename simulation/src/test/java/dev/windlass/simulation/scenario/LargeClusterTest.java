@@ -1,12 +1,12 @@
 package dev.windlass.simulation.scenario;
 
-import java.util.regex.Pattern;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.simulation.workload.Components;
+import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,7 +67,10 @@ class LargeClusterTest {
             }
             s.clients.awaitHealth();
             // No plan drops a node, and one lets all 15 in. It takes the voters' partitions, and one more evens out.
-            assertThat(membersOfEachPlan(s)).startsWith(40, 25, 40).hasSizeLessThanOrEqualTo(4).endsWith(40);
+            assertThat(membersOfEachPlan(s))
+                    .startsWith(40, 25, 40)
+                    .hasSizeLessThanOrEqualTo(4)
+                    .endsWith(40);
         });
     }
 
