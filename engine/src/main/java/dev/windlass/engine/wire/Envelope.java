@@ -14,7 +14,7 @@ import java.util.function.BiFunction;
  * @param type identifies the message's class; an answer has its request's
  */
 record Envelope(Kind kind, int type, long call, Record body) {
-    private static final byte PROTOCOL_VERSION = 2;
+    private static final byte PROTOCOL_VERSION = 3;
     private static final int HEADER_BYTES = 2 + Integer.BYTES + Long.BYTES;
     private static final List<Kind> KINDS = List.of(Kind.values());
 
