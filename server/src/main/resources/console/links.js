@@ -25,6 +25,13 @@ export function linkColumns(linkOf) {
   ];
 }
 
+/** Says what the times in a path or a history mean, given the reply's `earliest`. */
+export function aboutTimes(earliest) {
+  return earliest
+    ? 'Each pair is shown with its earliest link.'
+    : 'Some links are from windows of release 0.2.0 or older: their pairs may have earlier ones.';
+}
+
 export function kindTag(kind) {
   return html('bdi', { class: `kind ${kindClass(kind)}` }, kind);
 }

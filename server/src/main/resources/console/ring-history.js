@@ -3,7 +3,7 @@
 import { addressWith } from './address.js';
 import { exportButton } from './csv.js';
 import { count, plural } from './format.js';
-import { LINK_HEADER, linkColumns, linkRow } from './links.js';
+import { LINK_HEADER, aboutTimes, linkColumns, linkRow } from './links.js';
 import { accountLink, card, link, table } from './widgets.js';
 
 const EXPORTED_MERGES = 1000;
@@ -14,19 +14,19 @@ const LAYOUT = [
   ...linkColumns((merge) => merge.link),
 ];
 
-export function historyCard(ring, { merges, more }) {
+export function historyCard(ring, { merges, more, earliest }) {
   const header = ['window', 'joined_label', 'joined_size', ...LINK_HEADER];
   const actions = exportButton(`history-window-${ring.window}`, header, async () =>
     (await ring.history(EXPORTED_MERGES)).merges.map((merge) =>
       [merge.window, merge.label, merge.size, ...linkRow(merge.link)]));
-  const hint = more
-    ? `The newest ${count(merges.length)} merges; the export has ${count(EXPORTED_MERGES)}. Step back for more.`
-    : 'Each merge with the link that caused it, newest first';
-  const newestFirst = merges.toSorted((a, b) => b.link.time - a.link.time);
-  return card({ name: 'history', title: 'History', hint, actions }, table(LAYOUT, newestFirst, 'Nothing has joined it.'));
+  const extent = more
+    ? `${count(merges.length)} merges of the latest windows; the export has up to ${count(EXPORTED_MERGES)}. Step back for more.`
+    : 'What joined, and a link that leads out of it, newest first.';
+  const hint = `${extent} ${aboutTimes(earliest)}`;
+  return card({ name: 'history', title: 'History', hint, actions }, table(LAYOUT, merges, 'Nothing has joined it.'));
 }
 
-/** A ring that joined leads to itself as it was just before. */
+/** A ring that joined leads to itself as it was in the window before. */
 function joined({ label, size, window }) {
   return size === 1
     ? accountLink(label)

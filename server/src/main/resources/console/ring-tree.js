@@ -8,7 +8,7 @@ const MAX_EXCERPT_ACCOUNTS = 120;
 const MAX_EXCERPT_PATHS = 24;
 const PATHS_AT_ONCE = 4;
 
-/** Returns the links of a whole ring or, for a larger one, those that lead from the account to the newest arrivals. */
+/** Returns the links of a whole ring or, for a larger one, those that lead from the account to arrivals of the latest windows. */
 export function linksToDraw(ring, members, merges) {
   return ring.size <= MAX_DRAWN_ACCOUNTS ? whole(ring, members, merges) : excerpt(ring, merges);
 }

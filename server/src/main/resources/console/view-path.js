@@ -4,7 +4,7 @@ import { addressOf, go } from './address.js';
 import { exportButton } from './csv.js';
 import { count, plural, time } from './format.js';
 import { drawGraph } from './graph-drawing.js';
-import { LINK_HEADER, linkColumns, linkRow } from './links.js';
+import { LINK_HEADER, aboutTimes, linkColumns, linkRow } from './links.js';
 import { accountLink, card, figures, form, heading, id, idInput, message, table } from './widgets.js';
 
 export const title = 'Path';
@@ -26,7 +26,7 @@ export async function render({ api, params: { from, to }, summary: { window } })
 }
 
 async function answer(api, from, to, window) {
-  const [{ connected, links }, ends] = await Promise.all([
+  const [{ connected, links, earliest }, ends] = await Promise.all([
     api.get('v1/path', { from, to, window }),
     api.lookUp([from, to], window),
   ]);
@@ -40,17 +40,18 @@ async function answer(api, from, to, window) {
     return message('That is one account', whereabouts(ends[0]));
   }
   const step = { title: 'Step', cell: (_, index) => index + 1 };
-  const hint = links.length > MAX_LISTED_LINKS && `The first ${count(MAX_LISTED_LINKS)}. The export has all.`;
+  const hint = aboutTimes(earliest)
+    + (links.length > MAX_LISTED_LINKS ? ` Steps 1 to ${count(MAX_LISTED_LINKS)}; the export has all.` : '');
   const actions = exportButton(`path-window-${window}`, LINK_HEADER, () => links.map(linkRow));
   return [
     figures(
       ['Path', plural(links.length, 'link')],
-      ['Its newest link (UTC)', time(Math.max(...links.map((link) => link.time)))],
+      ['Linked at the latest by (UTC)', time(Math.max(...links.map((link) => link.time)))],
       ['Ring', accountLink(ends[0].label)],
       ['Accounts in the ring', count(ends[0].size)]),
     links.length <= MAX_DRAWN_LINKS && card(
       { name: links.length > MAX_SHORT_LINKS ? 'drawing' : 'short-drawing', title: 'Path',
-        hint: 'Through the links that first joined them. A shorter one may exist.' },
+        hint: 'A shorter one may exist, or one that was complete sooner in the same window.' },
       drawGraph({ links, focus: from, goal: to, addressFor: (account) => addressOf('ring', { account }) })),
     card({ name: 'steps', title: 'Links, in order', hint, actions },
       table([step, ...linkColumns((link) => link)], links.slice(0, MAX_LISTED_LINKS))),

@@ -45,10 +45,10 @@ export async function render({ api, params: { account }, summary }) {
 function drawingCard(ring, members, merges, summary) {
   const addressFor = (to) => addressOf('path', { from: ring.account, to });
   const drawing = linksToDraw(ring, members, merges).then((links) => (links.length === 0 && ring.size > 1
-    ? note('The newest arrivals are all over 10,000 links away, so there is nothing to draw.')
+    ? note('Its recent arrivals are all over 10,000 links away, so there is nothing to draw.')
     : drawGraph({ links, focus: ring.account, addressFor, newFrom: summary.start })));
   const hint = ring.size > MAX_DRAWN_ACCOUNTS
-    ? 'Too large to draw whole: these lead from the account to the newest arrivals'
+    ? 'Too large to draw whole: these lead from the account to recent arrivals'
     : 'Choose an account to see why it is linked';
   return card({ name: 'drawing', title: 'The links that joined it', hint }, later('Tracing the links…', drawing));
 }

@@ -37,19 +37,32 @@ public final class WindowReader {
     /** A component, with how many accounts it gained in this window. */
     public record Component(String label, long size, long growth) {}
 
-    /** Accepted links that lead from one account to another. They are null if the path found has over 10,000. */
-    public record Path(boolean connected, @Nullable List<Link> links) {}
+    /**
+     * Accepted links that lead from one account to another. The newest is in the window that first linked the two.
+     *
+     * @param links null if the path found has over 10,000
+     * @param earliest whether each link is known to be the earliest of its pair, as it is unless release 0.2.0 or an
+     *     older one published its window
+     */
+    public record Path(boolean connected, @Nullable List<Link> links, boolean earliest) {}
 
     /**
      * How a component came to be.
      *
      * @param formedWindow when the first account of its main forerunner appeared, or null for a component of one
-     * @param merges the newest first
-     * @param more whether there are older ones
+     * @param merges by the time of their links, newest first
+     * @param more whether merges were left out. They are of the last one's window or of earlier ones.
+     * @param earliest as for a {@link Path}
      */
-    public record History(String label, long size, @Nullable Long formedWindow, List<Arrival> merges, boolean more) {}
+    public record History(
+            String label,
+            long size,
+            @Nullable Long formedWindow,
+            List<Arrival> merges,
+            boolean more,
+            boolean earliest) {}
 
-    /** A component or a new account that joined another, and the link by which it did. */
+    /** A component of the window before or a new account that joined another, and a link that leads out of it. */
     public record Arrival(long window, String label, long size, Link link) {}
 
     /** An account and the smallest id in its component. */
@@ -121,7 +134,7 @@ public final class WindowReader {
         return read(call.with("limit", limit).with("cursor", cursor), Members.class);
     }
 
-    /** Returns the latest merges into the component of any member. An unseen account is a 404. */
+    /** Returns merges into the component of any member, from its latest windows. An unseen account is a 404. */
     public History history(String id, int limit) {
         return read(Call.get("/v1/components/" + Call.escape(id) + "/history").with("limit", limit), History.class);
     }

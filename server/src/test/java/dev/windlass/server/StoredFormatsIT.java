@@ -35,6 +35,7 @@ class StoredFormatsIT {
             checkPublishedWindows(cluster);
             checkLists(cluster);
             checkOpenWindow(cluster);
+            checkClaimsAboutTime(cluster);
         }
     }
 
@@ -74,5 +75,13 @@ class StoredFormatsIT {
         assertThat(cluster.get(0, "/v1/labels").rowsUnder("account,label")).containsExactlyInAnyOrderElementsOf(labels);
         assertThat(cluster.get(0, "/v1/path?from=-5&to=20").json().get("links").findValuesAsString("time"))
                 .containsExactly("300000", "180000", "1000", "240001", "240000");
+    }
+
+    /** The samples' windows kept whichever link of a pair came first. Window 5 is published by this release. */
+    private static void checkClaimsAboutTime(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").text()).contains("\"earliest\":false");
+        assertThat(cluster.get(0, "/v1/components/3/history").text()).contains("\"more\":false,\"earliest\":false");
+        assertThat(cluster.get(0, "/v1/path?from=30&to=31").text()).contains("\"earliest\":true");
+        assertThat(cluster.get(0, "/v1/components/30/history").text()).contains("\"earliest\":true");
     }
 }

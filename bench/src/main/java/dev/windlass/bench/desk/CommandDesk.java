@@ -39,7 +39,7 @@ public record CommandDesk(URI url) implements Desk {
         List<Link> links = rows.value().stream()
                 .map(row -> new Link(row[0], row[1], Long.parseLong(row[2]), null))
                 .toList();
-        return new Answer<>(rows.window(), new WindowReader.Path(true, links));
+        return new Answer<>(rows.window(), new WindowReader.Path(true, links, true));
     }
 
     @Override

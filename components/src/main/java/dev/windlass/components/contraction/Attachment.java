@@ -50,6 +50,7 @@ final class Attachment {
             survivors.sendCopy(labels, attachGroup(bySurvivor, group, hooks, sizes, forest, merges, labels));
         }
         step.archive(MergeLog.MERGES).append(merges);
+        Corrector.sendHooks(step.outbox(Corrector.HOOKS), merges);
         forest.flush();
         hooks.dropRecords();
     }
@@ -104,7 +105,7 @@ final class Attachment {
         int slot = Keys.addressIndex(bySurvivor.key(survivor));
         long largestPart = forest.largestPart(slot, size);
         int smallest = bySurvivor.first(survivor);
-        forest.unlist(slot);
+        forest.beginGrowth(slot);
         for (int row = smallest; row != Grouping.END; row = bySurvivor.next(row)) {
             forest.addGroup(slot, received.get(row, FIRST_MERGE), received.get(row, SIZE));
             largestPart = Math.max(largestPart, received.get(row, LARGEST_PART));

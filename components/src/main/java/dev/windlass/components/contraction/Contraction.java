@@ -4,6 +4,7 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.components.contraction.query.ForestReader;
+import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.SizeIndex;
@@ -49,10 +50,11 @@ public final class Contraction implements Job {
     @Override
     public void define(Dataflow flow) {
         flow.declare(Forest.ACCOUNTS, Forest.ARRIVALS, SizeIndex.SIZES, SizeIndex.ENTRIES);
-        flow.declare(MergeLog.MERGES, MergeLog.GROUPS, MergeLog.FORMER_RINGS);
+        flow.declare(MergeLog.MERGES, MergeLog.GROUPS, MergeLog.FORMER_RINGS, Corrections.LINKS);
         flow.declare(Intake.QUESTIONS, Intake.ANSWERS, EdgeRouter.QUESTIONS, EdgeRouter.ANSWERS, Hooks.PROPOSALS);
         flow.declare(PointerJumping.QUESTIONS, PointerJumping.ANSWERS, Attachment.GROUPS);
         flow.declare(Remainder.TRACES, Solver.EDGES, Solver.REPORTS, Solver.SOLUTIONS);
+        flow.declare(Corrector.HOOKS, Corrector.RIVALS);
         flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED);
         ForestReader.declareQueries(flow);
         flow.source(Link.FORMAT)

@@ -20,7 +20,7 @@ import dev.windlass.components.contraction.store.SizeIndex;
  *       itself by the best one. Any other edge goes on from above that end, until its ends meet.
  *   <li>Once few are left, they are the {@link Remainder}, and one partition is their {@link Solver}.
  *   <li>All the while, {@link PointerJumping} keeps each hook pointing at the top of its tree.
- *   <li>{@link Attachment} stores the result.
+ *   <li>{@link Attachment} stores the result, and the {@link Corrector} the links that were earlier than those of the hooks.
  * </ol>
  */
 final class ContractionLoop implements Loop {
@@ -45,13 +45,14 @@ final class ContractionLoop implements Loop {
     private final Remainder remainder;
     private final Solver solver;
     private final Attachment attachment;
+    private final Corrector corrector;
 
     ContractionLoop(LoopContext context, int remainderEdges, int maxProposals) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
         this.remainderEdges = remainderEdges;
-        entered = context.rows("entered-v2", 1);
+        entered = context.rows("entered-v3", 1);
         intake = new Intake(context);
         router = new EdgeRouter(context, maxProposals);
         jumping = new PointerJumping(context);
@@ -59,6 +60,7 @@ final class ContractionLoop implements Loop {
         remainder = new Remainder(context, hooks);
         solver = new Solver(context);
         attachment = new Attachment(context);
+        corrector = new Corrector(context);
     }
 
     @Override
@@ -94,11 +96,13 @@ final class ContractionLoop implements Loop {
         step.contribute(UNSETTLED, unsettled ? 1 : 0);
         attachOnceSettled(step);
         attachment.collect(step);
+        corrector.collect(step);
     }
 
     @Override
     public void finish(Finish finish) {
         attachment.finish(finish);
+        corrector.finish(finish);
         finish.publish(LabelQueries.ACCOUNTS, finish.table(Forest.ACCOUNTS).size());
         finish.publish(LabelQueries.COMPONENTS, SizeIndex.countRoots(finish.table(SizeIndex.SIZES)));
     }

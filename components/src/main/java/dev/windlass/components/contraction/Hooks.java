@@ -192,7 +192,8 @@ final class Hooks {
 
     private void hook(int root, Rows edges, int row, long order, long pointer, Outbox askers) {
         long slotAndOrder = MergeLog.slotAndOrder((int) roots.get(root, 0), pass, order);
-        int merge = Edge.add(merges, slotAndOrder, Handle.address(edges.get(row, Edge.FAR)), edges, row, false);
+        long hookedUnder = Handle.address(edges.get(row, Edge.FAR)) | MergeLog.CORRECTED_BIT;
+        int merge = Edge.add(merges, slotAndOrder, hookedUnder, edges, row, false);
         merges.set(merge, MergeLog.WINDOW, window);
         int target = jumping.follow(pointer);
         targets.add(target);

@@ -40,7 +40,7 @@ public interface RingReader extends ComponentsReader {
      */
     Iterator<Labels> merges();
 
-    /** Returns the latest {@code limit} merges that made an account's ring, or nothing if the account is unseen. */
+    /** Returns up to {@code limit} merges of an account's ring, from its latest windows, or nothing if the account is unseen. */
     Optional<History> history(AccountId account, int limit);
 
     enum Order {
@@ -59,21 +59,31 @@ public interface RingReader extends ComponentsReader {
     record Ring(AccountId label, long size, long growth) {}
 
     /**
-     * Accepted links that lead from one account to another, in order, each the way round that it was sent.
+     * Accepted links that lead from one account to another, in order, each the way round that it was sent. The newest is
+     * in the window that first linked the two. Other links of that window may have linked them sooner.
      *
      * @param links empty if not connected, and null if the path found is longer than {@link #MAX_PATH_LINKS}
+     * @param earliest whether each link is known to be the earliest of its pair, as it is unless release 0.2.0 or an
+     *     older one published its window
      */
-    record Path(boolean connected, @Nullable List<Link> links) {}
+    record Path(boolean connected, @Nullable List<Link> links, boolean earliest) {}
 
     /**
-     * How a ring came to be. It is followed back through the main part of each merge, which is more than half the size of any other.
+     * How a ring came to be. It is followed back through one of the parts that each window joined, usually the largest.
      *
      * @param formedWindow the window in which the first account of that line appeared, or null for a ring of one
-     * @param merges newest first
-     * @param more whether there are earlier merges than these
+     * @param merges by the time of their links, newest first
+     * @param more whether merges were left out. They are of the last one's window or of earlier ones.
+     * @param earliest as for a {@link Path}. If false, a part may also be a ring that formed within the merge's window.
      */
-    record History(AccountId label, long size, @Nullable Long formedWindow, List<Merge> merges, boolean more) {}
+    record History(
+            AccountId label,
+            long size,
+            @Nullable Long formedWindow,
+            List<Merge> merges,
+            boolean more,
+            boolean earliest) {}
 
-    /** A ring or a new account, with the label and size it had just before, and the link that brought it in. */
+    /** A ring of the window before or a new account, and a link of this window that leads out of it. */
     record Merge(long window, AccountId label, long size, Link link) {}
 }

@@ -79,8 +79,8 @@ class RingReaderTest {
 
             assertThat(reader.path(AccountId.of(0), AccountId.of(10_000)).links())
                     .isEqualTo(chain.subList(0, 10_000));
-            assertThat(reader.path(AccountId.of(0), AccountId.of(10_001))).isEqualTo(new Path(true, null));
-            assertThat(reader.path(AccountId.of(0), AccountId.of(-1))).isEqualTo(new Path(false, List.of()));
+            assertThat(reader.path(AccountId.of(0), AccountId.of(10_001))).isEqualTo(new Path(true, null, true));
+            assertThat(reader.path(AccountId.of(0), AccountId.of(-1))).isEqualTo(new Path(false, List.of(), true));
         }
     }
 
@@ -94,7 +94,7 @@ class RingReaderTest {
 
             assertThat(reader(harness, 2).history(AccountId.of(0), 1))
                     .contains(new History(
-                            AccountId.of(0), 8, 1L, List.of(new Merge(2, AccountId.of(0), 2, bridge)), true));
+                            AccountId.of(0), 8, 1L, List.of(new Merge(2, AccountId.of(0), 2, bridge)), true, true));
             assertThat(reader(harness, 0).history(AccountId.of(100), 1)).isEmpty();
         }
     }
@@ -205,14 +205,12 @@ class RingReaderTest {
             assertThat(history.merges().stream().mapToLong(Merge::size).sum()).isEqualTo(ring.size() - 1);
         }
         for (Merge merge : history.merges()) {
-
             assertThat(merge.window()).isBetween(history.formedWindow(), (long) window);
             assertThat(windows.get((int) merge.window()).contains(merge.link())).isTrue();
-            assertThat(harness.passStarts((int) merge.window()))
-                    .anySatisfy(before -> assertThat(
-                                    Stream.of(merge.link().src(), merge.link().dst())
-                                            .map(end -> before.getOrDefault(end, new Component(end, 1))))
-                            .containsOnlyOnce(new Component(merge.label(), merge.size())));
+            Map<AccountId, Component> before = harness.expected((int) merge.window() - 1);
+            assertThat(Stream.of(merge.link().src(), merge.link().dst())
+                            .map(end -> before.getOrDefault(end, new Component(end, 1))))
+                    .containsOnlyOnce(new Component(merge.label(), merge.size()));
         }
     }
 }

@@ -34,8 +34,6 @@ public final class Harness implements AutoCloseable {
     private final Oracle oracle = new Oracle();
     private final List<Map<AccountId, Component>> expected = new ArrayList<>();
 
-    private final List<List<Map<AccountId, Component>>> passStarts = new ArrayList<>();
-
     public Harness(ComponentsJob job, int partitions) {
         this(job, job::reader, partitions, false);
     }
@@ -54,22 +52,14 @@ public final class Harness implements AutoCloseable {
 
     public WindowRun runInPasses(List<Link> links, int passes) {
         List<List<Rows>> input = new ArrayList<>();
-        List<Map<AccountId, Component>> starts = new ArrayList<>(List.of(expected(expected.size() - 1)));
         for (int pass = 0; pass < passes; pass++) {
             List<Link> part = links.subList(links.size() * pass / passes, links.size() * (pass + 1) / passes);
             input.add(deal(part));
-            oracle.addAll(part);
-            starts.add(oracle.components());
         }
         WindowRun run = runner.runInPasses(expected.size(), input);
-        expected.add(starts.removeLast());
-        passStarts.add(starts);
+        oracle.addAll(links);
+        expected.add(oracle.components());
         return run;
-    }
-
-    /** Returns the components that each pass over a window started from. */
-    public List<Map<AccountId, Component>> passStarts(int window) {
-        return passStarts.get(window);
     }
 
     /** Deals the links out in turn, so that neighbouring ones never share a batch. Few links leave partitions idle. */

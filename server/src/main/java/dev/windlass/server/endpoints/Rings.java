@@ -26,7 +26,7 @@ record Rings(Backend backend) {
 
     record Top(long window, List<RingReader.Ring> components) {}
 
-    record Path(long window, boolean connected, @Nullable List<Link> links) {}
+    record Path(long window, boolean connected, @Nullable List<Link> links, boolean earliest) {}
 
     record History(
             long window,
@@ -34,7 +34,8 @@ record Rings(Backend backend) {
             long size,
             @Nullable Long formedWindow,
             List<RingReader.Merge> merges,
-            boolean more) {}
+            boolean more,
+            boolean earliest) {}
 
     void members(Call call, Reply reply) {
         AccountId account = call.argument(AccountId::parse);
@@ -64,7 +65,7 @@ record Rings(Backend backend) {
         AccountId to = call.requiredParameter("to", AccountId::parse);
         long window = backend.windowFor(call);
         RingReader.Path path = backend.ringReader(window).path(from, to);
-        reply.json(new Path(window, path.connected(), path.links()));
+        reply.json(new Path(window, path.connected(), path.links(), path.earliest()));
     }
 
     void history(Call call, Reply reply) {
@@ -73,7 +74,8 @@ record Rings(Backend backend) {
         long window = backend.windowFor(call);
         RingReader.History ring =
                 backend.ringReader(window).history(account, limit).orElseThrow(() -> Accounts.unseen(account, window));
-        reply.json(new History(window, ring.label(), ring.size(), ring.formedWindow(), ring.merges(), ring.more()));
+        reply.json(new History(
+                window, ring.label(), ring.size(), ring.formedWindow(), ring.merges(), ring.more(), ring.earliest()));
     }
 
     private static int limit(Call call, int fallback, int max) {

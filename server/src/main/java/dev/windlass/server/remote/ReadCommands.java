@@ -34,6 +34,13 @@ public final class ReadCommands {
             flushRows();
             return 0;
         }
+
+        final void warnUnlessEarliest(boolean earliest) {
+            if (!earliest) {
+                err().println(
+                                "Some links are from windows of release 0.2.0 or older: their pairs may have earlier ones");
+            }
+        }
     }
 
     abstract static class Export extends Read {
@@ -105,7 +112,7 @@ public final class ReadCommands {
 
     @Command(
             name = "history",
-            description = "Print what merged into an account's component and by which link, newest first.")
+            description = "Print what merged into an account's component in its latest windows, each with a link.")
     public static final class History extends Read {
         @Parameters(paramLabel = "ID", description = "Any member.")
         private String id;
@@ -117,11 +124,13 @@ public final class ReadCommands {
         void print(WindowReader window) {
             WindowReader.History history = window.history(id, limit);
             if (history.formedWindow() != null) {
-                err().println("Formed in window " + history.formedWindow());
+                err().println("Its main part began in window " + history.formedWindow());
             }
             if (history.more()) {
-                err().println("There are older merges: raise --limit, or name an earlier --window");
+                err().println(
+                                "There are more merges, in the last row's window or before: raise --limit, or name an earlier --window");
             }
+            warnUnlessEarliest(history.earliest());
             row("window", "label", "size", "src", "dst", "time", "kind");
             for (WindowReader.Arrival merge : history.merges()) {
                 Link link = merge.link();
@@ -179,6 +188,7 @@ public final class ReadCommands {
             if (links == null) {
                 throw new CommandFailure(pair + " are connected, but by a path too long to list");
             }
+            warnUnlessEarliest(path.earliest());
             row("src", "dst", "time", "kind");
             links.forEach(link -> row(link.src(), link.dst(), link.time(), link.kind()));
         }

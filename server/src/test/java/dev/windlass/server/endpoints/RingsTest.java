@@ -52,13 +52,13 @@ class RingsTest extends ServedInMemory {
     @Test
     void explainsWhyAccountsAreLinked() {
         assertThat(node.get("/v1/path?from=2&to=a%2Cb").json()).isEqualTo(parse("""
-                {"window":1,"connected":true,"links":[{"src":"2","dst":"3","time":1,"kind":""},
+                {"window":1,"connected":true,"earliest":true,"links":[{"src":"2","dst":"3","time":1,"kind":""},
                  {"src":"9","dst":"3","time":60000,"kind":"device"},{"src":"a,b","dst":"9","time":2,"kind":""}]}"""));
         assertThat(node.get("/v1/path?from=2&to=9&window=0").json())
-                .isEqualTo(parse("{\"window\":0,\"connected\":false,\"links\":[]}"));
+                .isEqualTo(parse("{\"window\":0,\"connected\":false,\"links\":[],\"earliest\":true}"));
         // Of two parts of like size, either may count as the one that joined.
         String history = """
-                {"window":1,"label":"1","size":5,"formed_window":0,"more":true,"merges":[
+                {"window":1,"label":"1","size":5,"formed_window":0,"more":true,"earliest":true,"merges":[
                  {"window":1,"label":"%s","size":%d,"link":{"src":"9","dst":"3","time":60000,"kind":"device"}}]}""";
         assertThat(List.of(parse(history.formatted("9", 2)), parse(history.formatted("1", 3))))
                 .contains(node.get("/v1/components/2/history?limit=1").json());

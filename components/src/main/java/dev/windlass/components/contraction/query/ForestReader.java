@@ -4,6 +4,7 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.common.LabelReader;
+import dev.windlass.components.contraction.query.Merges.Hook;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.Labels;
@@ -26,7 +27,8 @@ public final class ForestReader extends LabelReader implements RingReader {
 
     public static void declareQueries(Dataflow flow) {
         QUERIES.declareIn(flow);
-        flow.declare(Branch.OPEN, Merges.MERGES, Merges.IDS, RingHistory.FORMER_RINGS, RingHistory.ARRIVAL);
+        flow.declare(
+                Branch.OPEN, Merges.MERGES, Merges.IDS, EarliestLinks.CORRECTIONS, Parts.PARTS, RingHistory.ARRIVAL);
         flow.declare(TopRings.BY_SIZE, TopRings.BY_GROWTH, WindowMerges.CHANGED_ROOTS);
     }
 
@@ -47,9 +49,12 @@ public final class ForestReader extends LabelReader implements RingReader {
         Located start = locate(from).orElse(null);
         Located end = locate(to).orElse(null);
         if (start == null || end == null || !start.root().equals(end.root())) {
-            return new Path(false, List.of());
+            return new Path(false, List.of(), true);
         }
-        return new Path(true, new PathSearch(window, start.root().address()).between(start.address(), end.address()));
+        List<Hook> hooks = new PathSearch(window, start.root().address()).between(start.address(), end.address());
+        return hooks == null
+                ? new Path(true, null, true)
+                : new Path(true, Merges.links(window, hooks), Hook.allCorrected(hooks));
     }
 
     @Override

@@ -39,18 +39,19 @@ final class Merges {
         return askByAddress(window, MERGES, addresses, Hook::read);
     }
 
+    /** Returns the {@linkplain EarliestLinks earliest link} of each hook's pair. */
     static List<Link> links(PublishedWindow window, List<Hook> hooks) {
         List<Long> addresses = hooks.stream()
                 .flatMap(hook -> Stream.of(hook.nearAccount, hook.farAccount))
                 .distinct()
                 .toList();
         Map<Long, AccountId> ids = askByAddress(window, IDS, addresses, (rows, row) -> AccountId.read(rows, row, 0));
-        return hooks.stream()
-                .map(hook -> {
-                    AccountId near = Objects.requireNonNull(ids.get(hook.nearAccount));
-                    AccountId far = Objects.requireNonNull(ids.get(hook.farAccount));
-                    return new Link(hook.nearIsSrc ? near : far, hook.nearIsSrc ? far : near, hook.time, hook.kind);
-                })
+        return EarliestLinks.of(window, hooks).stream()
+                .map(link -> new Link(
+                        Objects.requireNonNull(ids.get(link.src)),
+                        Objects.requireNonNull(ids.get(link.dst)),
+                        link.time,
+                        link.kind))
                 .toList();
     }
 
@@ -92,33 +93,52 @@ final class Merges {
         return answer;
     }
 
-    /** A row of {@link MergeLog#MERGES}. */
+    /** A link between two addresses. */
+    record StoredLink(long src, long dst, long time, String kind) {}
+
+    /**
+     * A row of {@link MergeLog#MERGES}.
+     *
+     * @param corrected whether it has the {@link MergeLog#CORRECTED_BIT}
+     */
     record Hook(
             long window,
             long order,
             long target,
             long nearAccount,
             long farAccount,
-            boolean nearIsSrc,
-            long time,
-            String kind) {
+            StoredLink link,
+            boolean corrected) {
         static final Comparator<Hook> OLDEST_FIRST =
                 Comparator.comparingLong(Hook::window).thenComparingLong(Hook::order);
 
-        boolean isFromEarlierPassThan(Hook other) {
-            return window != other.window ? window < other.window : MergeLog.pass(order) < MergeLog.pass(other.order);
+        static boolean allCorrected(List<Hook> hooks) {
+            return hooks.stream().allMatch(Hook::corrected);
+        }
+
+        /** Parts are older than the window that joins them. Where that is not corrected, they are older than the pass. */
+        boolean isInsidePartJoinedBy(Hook exit) {
+            return window != exit.window
+                    ? window < exit.window
+                    : !corrected && MergeLog.pass(order) < MergeLog.pass(exit.order);
         }
 
         private static Hook read(Rows merges, int row) {
+            long near = Edge.account(merges, row, Edge.NEAR_ACCOUNT);
+            long far = Edge.account(merges, row, Edge.FAR_ACCOUNT);
+            boolean nearIsSrc = (merges.get(row, Edge.NEAR_ACCOUNT) & Edge.SRC_BIT) != 0;
             return new Hook(
                     merges.get(row, MergeLog.WINDOW),
                     MergeLog.order(merges.get(row, Edge.NEAR)),
-                    merges.get(row, Edge.FAR),
-                    merges.get(row, Edge.NEAR_ACCOUNT) & ~Edge.SRC_BIT,
-                    merges.get(row, Edge.FAR_ACCOUNT) & ~Edge.SRC_BIT,
-                    (merges.get(row, Edge.NEAR_ACCOUNT) & Edge.SRC_BIT) != 0,
-                    merges.get(row, Edge.TIME),
-                    new String(merges.copyBytes(row), UTF_8));
+                    merges.get(row, Edge.FAR) & ~MergeLog.CORRECTED_BIT,
+                    near,
+                    far,
+                    new StoredLink(
+                            nearIsSrc ? near : far,
+                            nearIsSrc ? far : near,
+                            merges.get(row, Edge.TIME),
+                            new String(merges.copyBytes(row), UTF_8)),
+                    (merges.get(row, Edge.FAR) & MergeLog.CORRECTED_BIT) != 0);
         }
     }
 }

@@ -2,7 +2,6 @@ package dev.windlass.components.contraction.query;
 
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.components.contraction.query.Merges.Hook;
-import dev.windlass.components.link.Link;
 import dev.windlass.components.read.RingReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,9 +32,9 @@ final class PathSearch {
         this.root = root;
     }
 
-    /** Returns the links from one address to another, or null if there are too many. */
+    /** Returns the hooks whose links lead from one address to another, or null if there are too many. */
     @Nullable
-    List<Link> between(long from, long to) {
+    List<Hook> between(long from, long to) {
         Gap first = new Gap(from, to);
         List<Gap> splitOff = new ArrayList<>();
         search(List.of(first), (gap, latest) -> {
@@ -50,17 +49,17 @@ final class PathSearch {
         for (Gap gap = first; gap.next != null; gap = gap.next) {
             path.add(gap.exit);
         }
-        return Merges.links(window, path);
+        return path;
     }
 
     /**
-     * Returns, for each child of the root, the hook whose link leaves the child's former ring on the way to the root. The
-     * child's own hook need not: its link may start in another ring that was hooked under the child first.
+     * Returns, for the account at the top of each of the {@link Parts}, the hook whose link leaves that part on the way to
+     * the root. The account's own hook need not: its link may start in another ring that was hooked under it first.
      */
-    List<Hook> exits(List<Long> children) {
-        List<Gap> gaps = children.stream().map(child -> new Gap(child, root)).toList();
+    List<Hook> exits(List<Long> parts) {
+        List<Gap> gaps = parts.stream().map(part -> new Gap(part, root)).toList();
         search(gaps, (gap, latest) -> {
-            if (gap.exit != null && latest.hook.isFromEarlierPassThan(gap.exit)) {
+            if (gap.exit != null && latest.hook.isInsidePartJoinedBy(gap.exit)) {
                 return List.of();
             }
             gap.splitAt(latest);

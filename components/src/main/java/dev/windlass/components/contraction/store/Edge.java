@@ -20,6 +20,11 @@ public final class Edge {
 
     private Edge() {}
 
+    /** Returns the address in {@link #NEAR_ACCOUNT} or {@link #FAR_ACCOUNT}. */
+    public static long account(Rows edges, int row, int field) {
+        return edges.get(row, field) & ~SRC_BIT;
+    }
+
     /** Swaps the accounts of an edge's link. */
     public static void turnLink(Rows edges, int row) {
         long nearAccount = edges.get(row, NEAR_ACCOUNT);

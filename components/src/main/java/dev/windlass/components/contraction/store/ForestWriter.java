@@ -63,9 +63,7 @@ public final class ForestWriter {
     /** Gives a root a parent. The caller appends the rows to {@link MergeLog#MERGES}, in the order of these calls. */
     public void attach(int root, long parent) {
         unlist(root);
-        int formerRing = size(root) == 1
-                ? Forest.NONE
-                : formerRings.add(accounts.get(root, Forest.VALUE), accounts.get(root, Forest.STATE));
+        int formerRing = size(root) == 1 ? Forest.NONE : addFormerRing(root);
         accounts.set(root, Forest.VALUE, parent);
         accounts.set(root, Forest.STATE, Forest.state(Forest.ATTACHED, nextMerge++, formerRing));
     }
@@ -89,12 +87,10 @@ public final class ForestWriter {
         accounts.set(root, Forest.STATE, Forest.state(kind, Forest.number(state), Forest.reference(state)));
     }
 
-    /** Takes a root out of the count for its size, before it changes. A new account is not in any count yet. */
-    public void unlist(int root) {
-        if (root < accounts.carriedSize()) {
-            int size = sizes.find(size(root));
-            sizes.set(size, SizeIndex.ROOTS, sizes.get(size, SizeIndex.ROOTS) - 1);
-        }
+    /** Comes before a root gets groups or a label. The caller ends with {@link #list}. */
+    public void beginGrowth(int root) {
+        start.noteGrowing(accounts, root);
+        unlist(root);
     }
 
     /** Lists a root under the size that this pass leaves it with. */
@@ -128,6 +124,25 @@ public final class ForestWriter {
         formerRings.flush();
         sizeEntries.flush();
         arrivals.flush();
+    }
+
+    /** Takes a root out of the count for its size, before it changes. A new account is not in any count yet. */
+    private void unlist(int root) {
+        if (root < accounts.carriedSize()) {
+            int size = sizes.find(size(root));
+            sizes.set(size, SizeIndex.ROOTS, sizes.get(size, SizeIndex.ROOTS) - 1);
+        }
+    }
+
+    private int addFormerRing(int root) {
+        long state = accounts.get(root, Forest.STATE);
+        long stateBefore = start.field(accounts, root, Forest.STATE);
+        if (state == stateBefore) {
+            return formerRings.add(accounts.get(root, Forest.VALUE), state);
+        }
+        int formerRing = formerRings.add(0, MergeLog.asGrown(state));
+        formerRings.add(start.field(accounts, root, Forest.VALUE), stateBefore);
+        return formerRing;
     }
 
     private long size(int root) {

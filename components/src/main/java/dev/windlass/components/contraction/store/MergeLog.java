@@ -20,10 +20,19 @@ public final class MergeLog {
     /** At the survivor: the address of a group's first merge, then its count of members and the previous group. */
     public static final ArchiveSpec GROUPS = new ArchiveSpec("merge-groups", 2);
 
-    /** The value and state that a root of several accounts had in the {@link Forest} when it was attached. */
+    /**
+     * The value and state that a root of several accounts had in the {@link Forest} when it was attached. If it {@link
+     * #hadGrown} in that window, the row has no label, and the next row is the root as the window found it.
+     */
     public static final ArchiveSpec FORMER_RINGS = new ArchiveSpec("former-rings", 2);
 
     public static final int WINDOW = Edge.WIDTH;
+
+    /**
+     * Set in a merge's far field if its window has {@link Corrections}, and former rings that tell whether they {@link
+     * #hadGrown}. Releases up to 0.2.0 stored neither.
+     */
+    public static final long CORRECTED_BIT = Long.MIN_VALUE;
 
     private static final int ORDER_IN_PASS_BITS = 24;
 
@@ -34,6 +43,16 @@ public final class MergeLog {
             throw new IllegalStateException("A pass of contraction has at most 2^24 supersteps and remaining edges");
         }
         return Forest.pack((long) pass << ORDER_IN_PASS_BITS | orderInPass, slot);
+    }
+
+    /** Tells from a former ring's state whether an earlier pass of the window that attached it had added to it. */
+    public static boolean hadGrown(long state) {
+        return !Forest.isRoot(state);
+    }
+
+    /** Marks a former ring's state, with the one kind that no root has. */
+    static long asGrown(long state) {
+        return Forest.state(Forest.ATTACHED, Forest.number(state), Forest.reference(state));
     }
 
     public static long pass(long order) {

@@ -1,0 +1,84 @@
+package dev.windlass.components.contraction.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.query.Merges.Hook;
+import dev.windlass.components.contraction.query.Merges.StoredLink;
+import dev.windlass.components.contraction.store.Corrections;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies the {@link Corrections} to the links of hooks. */
+final class EarliestLinks {
+    /** From (pair's key, window, one account, the other, number) to each correction of that pair, and then the number. */
+    static final Query CORRECTIONS = new Query("corrections", Routing.BY_KEY, EarliestLinks::corrections);
+
+    private static final int REQUEST_NUMBER = 4;
+    private static final int ANSWER_NUMBER = Corrections.LINKS.width();
+
+    private EarliestLinks() {}
+
+    /** Returns the earliest link of each hook's pair, or its own if it is not {@linkplain Hook#corrected corrected}. */
+    static List<StoredLink> of(PublishedWindow window, List<Hook> hooks) {
+        List<StoredLink> links = new ArrayList<>();
+        Rows request = new Rows(REQUEST_NUMBER + 1, hooks.size());
+        for (Hook hook : hooks) {
+            StoredLink link = hook.link();
+            int row = request.add(Corrections.pairKey(link.src(), link.dst()), hook.window(), link.src(), link.dst());
+            request.set(row, REQUEST_NUMBER, row);
+            links.add(link);
+        }
+        for (Rows answer : window.ask(CORRECTIONS, request)) {
+            for (int row = 0; row < answer.size(); row++) {
+                int number = (int) answer.get(row, ANSWER_NUMBER);
+                if (answer.get(row, Corrections.TIME) < links.get(number).time()) {
+                    links.set(number, read(answer, row));
+                }
+            }
+        }
+        return links;
+    }
+
+    private static StoredLink read(Rows corrections, int row) {
+        return new StoredLink(
+                corrections.get(row, Corrections.SRC),
+                corrections.get(row, Corrections.DST),
+                corrections.get(row, Corrections.TIME),
+                new String(corrections.copyBytes(row), UTF_8));
+    }
+
+    private static Rows corrections(Rows request, PartitionView state) {
+        BlockReader archive = new BlockReader(state.archive(Corrections.LINKS));
+        Rows answer = new Rows(ANSWER_NUMBER + 1);
+        for (int row = 0; row < request.size(); row++) {
+            addCorrections(archive, request, row, answer);
+        }
+        return answer;
+    }
+
+    /** Searches each pass of the window that has any corrections here. */
+    private static void addCorrections(BlockReader archive, Rows request, int asked, Rows answer) {
+        long key = request.get(asked, 0);
+        long window = request.get(asked, 1);
+        int row = archive.firstMatch(0, archive.size(), other -> archive.get(other, Corrections.WINDOW) >= window);
+        int end = archive.firstMatchNear(row, other -> archive.get(other, Corrections.WINDOW) > window);
+        while (row < end) {
+            int pass = Corrections.pass(archive.get(row, Corrections.ORDER));
+            long order = Corrections.order(pass, key);
+            row = archive.firstMatch(row, end, other -> archive.get(other, Corrections.ORDER) >= order);
+            for (; row < end && archive.get(row, Corrections.ORDER) == order; row++) {
+                long src = archive.get(row, Corrections.SRC);
+                long dst = archive.get(row, Corrections.DST);
+                if (Corrections.isSamePair(request.get(asked, 2), request.get(asked, 3), src, dst)) {
+                    answer.set(archive.copy(row, answer), ANSWER_NUMBER, request.get(asked, REQUEST_NUMBER));
+                }
+            }
+            row = archive.firstMatch(row, end, other -> Corrections.pass(archive.get(other, Corrections.ORDER)) > pass);
+        }
+    }
+}
