@@ -34,7 +34,7 @@ public final class Audit {
         try (Oracle oracle = new Oracle(plan.traffic())) {
             Plan.Window last = null;
             Digest digest = null;
-            RingJudge rings = new RingJudge(plan, oracle);
+            RingJudge rings = new RingJudge(plan, oracle, new FirstTimes(plan, claims));
             for (Claim claim : claims) {
                 while (!unread.isEmpty() && unread.element().number() <= claim.window()) {
                     last = unread.remove();

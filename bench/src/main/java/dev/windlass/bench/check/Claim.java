@@ -2,8 +2,10 @@ package dev.windlass.bench.check;
 
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.WindowSummary;
+import dev.windlass.client.Link;
 import dev.windlass.client.WindowReader;
 import java.util.List;
+import java.util.Objects;
 
 /** Something said about a window, kept until it can be judged. */
 public sealed interface Claim {
@@ -31,7 +33,12 @@ public sealed interface Claim {
             implements Claim {}
 
     /** A path between two accounts of one component. */
-    record Path(String source, long window, String from, String to, WindowReader.Path path) implements Claim {}
+    record Path(String source, long window, String from, String to, WindowReader.Path path) implements Claim {
+        /** Returns no links for a path that was too long to list. */
+        List<Link> links() {
+            return Objects.requireNonNullElse(path.links(), List.of());
+        }
+    }
 
     /** The labels of all accounts. */
     record Labels(String source, long window, Digest digest) implements Claim {}

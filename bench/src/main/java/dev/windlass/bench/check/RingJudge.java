@@ -9,12 +9,11 @@ import dev.windlass.client.Link;
 import dev.windlass.client.WindowReader;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Judges what was said about rings, against an oracle that has reached the claim's window. */
-record RingJudge(Plan plan, Oracle oracle) {
+record RingJudge(Plan plan, Oracle oracle, FirstTimes firstTimes) {
     void judge(Claim.Members claim) {
         WindowReader.Members page = claim.page();
         expectRing(claim, claim.account(), page.label(), page.size());
@@ -59,8 +58,9 @@ record RingJudge(Plan plan, Oracle oracle) {
                 true,
                 claim.path().connected());
         String at = claim.from();
-        for (Link link : Objects.requireNonNullElse(claim.path().links(), List.<Link>of())) {
+        for (Link link : claim.links()) {
             expect(claim, "fact that " + link + " was sent", wasSent(link, claim.window()), true);
+            expect(claim, "earliest time of the pair of " + link, firstTimes.of(link), link.time());
             expect(
                     claim,
                     "account that " + link + " leads on from",

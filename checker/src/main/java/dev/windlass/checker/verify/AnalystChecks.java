@@ -12,10 +12,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Checks the reads that tell how a window changed things, and so need the replay just before it as well as after. */
 final class AnalystChecks {
-    private record Claim(Event.Read read, Result.Joined merge) {}
+    /** Something that a read says of the moment before a window. */
+    private record Claim(Event.Read read, BooleanSupplier holds, String otherwise) {}
 
     private final Traffic traffic;
     private final Components truth;
@@ -33,26 +35,39 @@ final class AnalystChecks {
     /** Notes, before the replay starts, what a ring's history says of earlier windows. */
     void noteClaims(Event.Read read, Result.RingHistory ring) {
         for (Result.Joined merge : ring.merges()) {
-            claimsByWindow
-                    .computeIfAbsent(merge.window(), _ -> new ArrayList<>())
-                    .add(new Claim(read, merge));
+            claimBefore(
+                    merge.window(),
+                    new Claim(
+                            read,
+                            () -> labelOrSelf(merge.label()) == merge.label()
+                                    && Math.max(1, truth.size(merge.label())) == merge.size(),
+                            merge + " is neither a ring of the window before nor a new account"));
+            claimBefore(
+                    merge.window(),
+                    new Claim(
+                            read,
+                            () -> (labelOrSelf(merge.link().src()) == merge.label())
+                                    != (labelOrSelf(merge.link().dst()) == merge.label()),
+                            merge + " has a link that does not lead out of it"));
         }
     }
 
-    /** What joined may have grown earlier in the same window, so only a least size is known. */
+    /** Notes that the window of a path's newest link is the one that first linked its ends. */
+    void noteClaims(Event.Read read, Result.Path path, List<Result.Hop> hops) {
+        hops.stream()
+                .mapToLong(Result.Hop::timeMs)
+                .max()
+                .ifPresent(newest -> claimBefore(
+                        traffic.window(newest),
+                        new Claim(
+                                read,
+                                () -> labelOrSelf(path.from()) != labelOrSelf(path.to()),
+                                "the ends were linked before the window of the path's newest link")));
+    }
+
     void beforeWindow(long window) {
         for (Claim claim : claimsByWindow.getOrDefault(window, List.of())) {
-            Result.Joined merge = claim.merge();
-            int src = merge.link().src();
-            require(
-                    claim.read(),
-                    !truth.isSeen(src)
-                            || truth.label(src) != truth.label(merge.link().dst()),
-                    merge + " joins what was joined already");
-            require(
-                    claim.read(),
-                    merge.size() >= Math.max(1, truth.size(merge.label())),
-                    merge + " is smaller than that ring was");
+            require(claim.read(), claim.holds().getAsBoolean(), claim.otherwise());
         }
         watchedLabels = Listed.WATCHED.stream().mapToInt(truth::label).toArray();
         watchedSizes = Listed.WATCHED.stream().mapToInt(truth::size).toArray();
@@ -64,14 +79,14 @@ final class AnalystChecks {
                 read,
                 (formed == null) == (ring.size() == 1),
                 "formed_window is " + formed + " for a size of " + ring.size());
-        long newest = window;
+        long newestMs = Long.MAX_VALUE;
         long joined = 0;
         var links = new HashSet<Result.Hop>();
         for (Result.Joined merge : ring.merges()) {
             Result.Hop link = merge.link();
             require(
                     read,
-                    formed != null && formed <= merge.window() && merge.window() <= newest,
+                    formed != null && formed <= merge.window() && merge.window() <= window && link.timeMs() <= newestMs,
                     merge + " is out of order");
             require(
                     read,
@@ -81,7 +96,7 @@ final class AnalystChecks {
                     read,
                     truth.label(merge.label()) == ring.label() && truth.label(link.src()) == ring.label(),
                     merge + " is of another ring");
-            newest = merge.window();
+            newestMs = link.timeMs();
             joined += merge.size();
         }
         require(
@@ -118,6 +133,15 @@ final class AnalystChecks {
                 .limit(busiest.limit())
                 .toList();
         require(read, busiest.accounts().equals(right), "got " + busiest.accounts() + ", not " + right);
+    }
+
+    private void claimBefore(long window, Claim claim) {
+        claimsByWindow.computeIfAbsent(window, _ -> new ArrayList<>()).add(claim);
+    }
+
+    /** An account that is yet to be seen counts as a ring of its own. */
+    private int labelOrSelf(int account) {
+        return truth.isSeen(account) ? truth.label(account) : account;
     }
 
     private void require(Event.Read read, boolean holds, String otherwise) {

@@ -6,8 +6,6 @@ import dev.windlass.checker.history.History;
 import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Result;
 import dev.windlass.checker.traffic.Accounts;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -27,9 +25,7 @@ final class ContentChecks {
     private final Violations violations;
     private final Components truth = new Components();
     private final AnalystChecks analyst;
-
-    /** Links that some path or history cited and that the replay has not yet come to. */
-    private final LongSet citedLinks = new LongOpenHashSet();
+    private final CitedLinks citedLinks = new CitedLinks();
 
     private long linkCount;
     private long linkHashes;
@@ -61,9 +57,10 @@ final class ContentChecks {
                         .add(read);
             }
             if (read.result() instanceof Result.Path path && path.links() != null) {
-                path.links().forEach(hop -> citedLinks.add(hop.hash()));
+                path.links().forEach(citedLinks::cite);
+                analyst.noteClaims(read, path, path.links());
             } else if (read.result() instanceof Result.RingHistory ring) {
-                ring.merges().forEach(merge -> citedLinks.add(merge.link().hash()));
+                ring.merges().forEach(merge -> citedLinks.cite(merge.link()));
                 analyst.noteClaims(read, ring);
             }
         }
@@ -92,7 +89,7 @@ final class ContentChecks {
         ledger.replay(window, (src, dst, timeMs, kind) -> {
             long hash = Digest.link(src, dst, timeMs, kind);
             truth.link(src, dst);
-            citedLinks.remove(hash);
+            citedLinks.replay(src, dst, timeMs, hash);
             linkCount++;
             linkHashes += hash;
         });
@@ -108,7 +105,7 @@ final class ContentChecks {
             case Result.Path path -> checkPath(read, path);
             case Result.RingHistory ring -> {
                 checkLabel(read, ring.account(), ring.label(), ring.size());
-                ring.merges().forEach(merge -> checkAccepted(read, merge.link()));
+                ring.merges().forEach(merge -> checkCited(read, merge.link()));
                 analyst.checkHistory(read, window, ring);
             }
             case Result.Busiest busiest -> {
@@ -206,15 +203,22 @@ final class ContentChecks {
         }
         int at = path.from();
         for (Result.Hop hop : hops) {
-            checkAccepted(read, hop);
+            checkCited(read, hop);
             at = hop.src() == at ? hop.dst() : hop.dst() == at ? hop.src() : Accounts.NONE;
         }
         expect(read, "the path's end", Accounts.describe(at), Accounts.describe(connected ? path.to() : path.from()));
     }
 
-    private void checkAccepted(Event.Read read, Result.Hop link) {
-        if (citedLinks.contains(link.hash())) {
+    private void checkCited(Event.Read read, Result.Hop link) {
+        if (!citedLinks.wasAccepted(link)) {
             violations.add(Promise.EXACT_LINKS, link + " was not accepted by then: " + OrderChecks.describe(read));
+        } else {
+            expect(
+                    Promise.EXACT_LINKS,
+                    read,
+                    "earliest time of the pair of " + link,
+                    link.timeMs(),
+                    citedLinks.earliestMs(link));
         }
     }
 

@@ -50,6 +50,7 @@ final class ModelCluster {
     private static final long GRACE_MS = 1000;
     private static final int BATCHES_PER_WINDOW = 8;
     private static final int POPULATION = 4000;
+    private static final Comparator<Hop> BY_TIME = Comparator.comparingLong(Hop::timeMs);
 
     private final Traffic traffic;
     private final Run.Clock clock;
@@ -66,6 +67,13 @@ final class ModelCluster {
 
     static History history(long seed, Run.Clock clock, Bug bug) {
         return new ModelCluster(seed, clock, bug).play();
+    }
+
+    /** Returns the accepted links of a right history, by window. */
+    static Map<Long, List<Hop>> accepted(long seed, Run.Clock clock) {
+        ModelCluster cluster = new ModelCluster(seed, clock, Bug.NONE);
+        cluster.play();
+        return cluster.linksByWindow;
     }
 
     static Call callAt(long timeMs) {
@@ -180,7 +188,7 @@ final class ModelCluster {
         links(window).stream()
                 .filter(link -> now.size(link.src()) == 2 && link.src() != link.dst())
                 .filter(link -> before.size(link.src()) + before.size(link.dst()) == 0)
-                .findFirst()
+                .min(BY_TIME)
                 .ifPresent(link -> results.put(
                         ReadKind.HISTORY,
                         new Result.RingHistory(
@@ -192,7 +200,11 @@ final class ModelCluster {
                                 false)));
         if (!links(window).isEmpty()) {
             results.put(ReadKind.BUSIEST, busiest(links(window)));
-            Hop link = links(window).getFirst();
+            Hop link = links(window).stream()
+                    .filter(hop -> hop.src() != hop.dst())
+                    .filter(hop -> before.size(hop.src()) == 0 || before.label(hop.src()) != before.label(hop.dst()))
+                    .min(BY_TIME)
+                    .orElseGet(links(window)::getFirst);
             int label = now.label(link.src());
             results.put(ReadKind.PATH, new Result.Path(link.dst(), link.src(), true, List.of(link)));
             results.put(

@@ -24,11 +24,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,6 +194,65 @@ class VerifierTest {
                         ReadKind.HISTORY,
                         withMerges.apply(List.of(new Result.Joined(BUGGY, merge.label(), 1, invented)))))
                 .containsExactly(Promise.EXACT_LINKS);
+    }
+
+    @Test
+    void catchesALinkThatIsNotTheEarliestOfItsPair() {
+        List<Result.Hop> links = ModelCluster.accepted(1, Clock.WALL).get(BUGGY);
+        Result.Hop later = links.stream()
+                .filter(link -> links.stream()
+                        .anyMatch(other -> other.src() == link.dst()
+                                && other.dst() == link.src()
+                                && other.timeMs() < link.timeMs()))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(brokenBy(ReadKind.PATH, new Result.Path(later.src(), later.dst(), true, List.of(later))))
+                .contains(Promise.EXACT_LINKS);
+    }
+
+    @Test
+    void catchesAPathThatIsNewerThanTheWindowThatLinkedItsEnds() {
+        Map<Long, List<Result.Hop>> accepted = ModelCluster.accepted(1, Clock.WALL);
+        Components before = new Components();
+        accepted.get(BUGGY - 1).forEach(link -> before.link(link.src(), link.dst()));
+        Result.Hop shortcut = accepted.get(BUGGY).stream()
+                .filter(link -> before.isSeen(link.src()) && before.label(link.src()) == before.label(link.dst()))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(brokenBy(ReadKind.PATH, new Result.Path(shortcut.src(), shortcut.dst(), true, List.of(shortcut))))
+                .contains(Promise.EXACT_COMPONENTS);
+    }
+
+    @Test
+    void catchesAPartThatNoWindowShowedOrThatItsLinkDoesNotLeave() {
+        Map<Long, List<Result.Hop>> accepted = ModelCluster.accepted(1, Clock.WALL);
+        Components truth = new Components();
+        LongStream.range(ModelCluster.FIRST, BUGGY)
+                .mapToObj(window -> accepted.getOrDefault(window, List.of()))
+                .forEach(links -> links.forEach(link -> truth.link(link.src(), link.dst())));
+        List<Result.Hop> arrivals = accepted.get(BUGGY).stream()
+                .filter(link -> !truth.isSeen(link.src()) && truth.size(link.dst()) > 20)
+                .sorted(Comparator.comparingLong(Result.Hop::timeMs))
+                .toList();
+        accepted.get(BUGGY).forEach(link -> truth.link(link.src(), link.dst()));
+        Result.Hop link = arrivals.getFirst();
+        int account = link.src();
+        Result.Hop anothersLink = arrivals.stream()
+                .filter(other -> other.src() != account && truth.label(other.src()) == truth.label(account))
+                .findFirst()
+                .orElseThrow();
+        Function<Result.Joined, Set<Promise>> brokenWith = merge -> brokenBy(
+                ReadKind.HISTORY,
+                new Result.RingHistory(
+                        account, truth.label(account), truth.size(account), BUGGY, List.of(merge), true));
+
+        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 1, link))).isEmpty();
+        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 2, link)))
+                .containsExactly(Promise.EXACT_COMPONENTS);
+        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 1, anothersLink)))
+                .containsExactly(Promise.EXACT_COMPONENTS);
     }
 
     @Test

@@ -1,0 +1,50 @@
+package dev.windlass.bench.check;
+
+import static dev.windlass.traffic.Link.dst;
+import static dev.windlass.traffic.Link.src;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.bench.load.Plan;
+import dev.windlass.bench.load.Spelling;
+import dev.windlass.client.Link;
+import dev.windlass.client.WindowReader;
+import dev.windlass.traffic.Workload;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RingJudgeTest {
+    private static final Plan PLAN = Plan.of(Workload.PAYMENTS.traffic(1, 1, 1_000), Spelling.TEXT, 60_000, 0);
+
+    @Test
+    void aPathMustCiteTheEarliestLinkOfAPairEitherWayRound() {
+        Plan.Window window = PLAN.windows().getFirst();
+        List<Link> sent = IntStream.range(0, window.traffic().links())
+                .mapToObj(position -> new Link(
+                        PLAN.account(src(window.traffic().link(position))),
+                        PLAN.account(dst(window.traffic().link(position))),
+                        PLAN.timeMs(window, position),
+                        null))
+                .filter(link -> !link.src().equals(link.dst()))
+                .toList();
+        Link answer = sent.stream()
+                .filter(link -> sent.stream()
+                        .anyMatch(other -> other.time() < link.time()
+                                && other.src().equals(link.dst())
+                                && other.dst().equals(link.src())))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(judgePathOf(sent.getFirst())).startsWith("exact");
+        assertThatThrownBy(() -> judgePathOf(answer))
+                .isInstanceOf(WrongAnswer.class)
+                .hasMessageContaining("earliest time");
+    }
+
+    private static String judgePathOf(Link link) {
+        Audit audit = new Audit(PLAN);
+        audit.add(new Claim.Path("test", 0, link.src(), link.dst(), new WindowReader.Path(true, List.of(link), true)));
+        return audit.judge();
+    }
+}
