@@ -114,13 +114,13 @@ final class Transport implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> send(Call call, String url, Duration timeout) throws IOException {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(url + call.target())).timeout(timeout.plus(call.hold()));
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.target()));
         call.headers().forEach(request::header);
         byte[] body = call.body();
         request.method(call.method(), body == null ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body));
+        Duration silence = timeout.plus(call.hold());
         try {
-            return http.send(login.authorized(request), _ -> new WatchedBody(timeout.plus(call.hold())));
+            return Exchanges.begin(http, login.authorized(request), _ -> new WatchedBody(silence), silence);
         } catch (InterruptedException e) {
             throw WindlassException.interrupted(e);
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reply's body that arrives ahead of its reader, and fails when its node goes silent. The JDK's own stream asks for
- * one piece at a time, so that network and reader take turns, and its time-out ends at the headers.
+ * one piece at a time, so that network and reader take turns, and it has no time-out for silence.
  */
 final class WatchedBody extends InputStream implements HttpResponse.BodySubscriber<InputStream> {
     /** A piece is up to three of the HTTP client's buffers of 16 KiB. */

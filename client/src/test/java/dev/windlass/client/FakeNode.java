@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 
 /** A server that records each request, and gives scripted replies in turn, the last one for ever. */
 final class FakeNode implements AutoCloseable {
@@ -64,6 +66,18 @@ final class FakeNode implements AutoCloseable {
             exchange.sendResponseHeaders(200, 0);
             write(exchange, start);
             awaitClose();
+        });
+    }
+
+    /** Sends each part after a pause. */
+    FakeNode trickle(List<String> parts, Duration pause) {
+        return then(exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            for (String part : parts) {
+                LockSupport.parkNanos(pause.toNanos());
+                write(exchange, part);
+            }
+            exchange.close();
         });
     }
 

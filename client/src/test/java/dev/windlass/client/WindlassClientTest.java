@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -163,6 +164,18 @@ class WindlassClientTest {
                         }
                     })
                     .isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    void anExportMayTakeLongerThanTheTimeOutWhileItKeepsComing() {
+        List<String> lines = Stream.concat(Stream.of("account,label\n"), Collections.nCopies(30, "1,1\n").stream())
+                .toList();
+        first.reply(200, "{\"window\": 7}");
+        second.trickle(lines, QUICK.attemptTimeout().dividedBy(20));
+
+        try (Stream<WindowReader.Label> labels = client.latest().labels()) {
+            assertThat(labels).hasSize(30);
         }
     }
 

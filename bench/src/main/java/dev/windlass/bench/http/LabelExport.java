@@ -32,7 +32,7 @@ public record LabelExport(long window, int part, int parts) {
         return nodes.untilAnswered(path, part, node -> {
             HttpResponse<InputStream> response = nodes.send(
                     HttpRequest.newBuilder(node.resolve(path)).timeout(nodes.patience()), BodyHandlers.ofInputStream());
-            // A request's time-out ends with the reply's headers, and a body may stall too.
+            // Before JDK 26 a request's time-out ends with the reply's headers, and a body may stall too.
             CompletableFuture<Boolean> finished = new CompletableFuture<>();
             var _ = finished.orTimeout(nodes.patience().toMillis(), TimeUnit.MILLISECONDS)
                     .exceptionally(_ -> abandon(response.body()));

@@ -2,6 +2,7 @@ package dev.windlass.checker.record;
 
 import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Event;
+import dev.windlass.client.Exchanges;
 import dev.windlass.client.Login;
 import java.io.IOException;
 import java.io.InputStream;
@@ -145,13 +146,11 @@ public final class Nodes implements AutoCloseable {
 
     private <T> T exchange(int node, Request request, Parser<T> parser) throws IOException, InterruptedException {
         Duration limit = request.slow() ? timeout.multipliedBy(4) : timeout;
-        HttpRequest.Builder builder = request.builder()
-                .copy()
-                .uri(urls.get(node).resolve(request.path()))
-                .timeout(limit);
+        HttpRequest.Builder builder =
+                request.builder().copy().uri(urls.get(node).resolve(request.path()));
         long startUs = Clock.nowUs();
         HttpResponse<InputStream> response =
-                client.send(login.authorized(builder), HttpResponse.BodyHandlers.ofInputStream());
+                Exchanges.begin(client, login.authorized(builder), HttpResponse.BodyHandlers.ofInputStream(), limit);
         try {
             var reply = new Reply(node, startUs, response, limit);
             if (reply.status() == 429 || reply.status() == 503) {
