@@ -3,9 +3,14 @@ package dev.windlass.client;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A named list of accounts that the cluster stores. Until {@link #add} creates it, the other calls get a 404. */
+/**
+ * A named list of accounts that the cluster stores. Until {@link #add} creates it, the other calls get a 404. On a
+ * secured cluster it belongs to the token that created it, and a change by another gets a 403 unless that has the role
+ * admin.
+ */
 public final class Watchlist {
     private static final String ALL = "/v1/watchlists";
 
@@ -40,6 +45,11 @@ public final class Watchlist {
     /** Returns the whole list. */
     public List<String> remove(Collection<String> accounts) {
         return listFrom(AccountList.post(path + "/remove", accounts));
+    }
+
+    /** Makes the token of this name the list's owner. This needs the role admin. */
+    public void handOver(String tokenName) {
+        transport.json(Call.postJson(path + "/owner", Map.of("owner", tokenName)), Object.class);
     }
 
     /** Deletes the list, if it exists. */

@@ -50,6 +50,9 @@ class ListsIT {
                         .isEqualTo(new Changes(
                                 1, List.of(new Change("ann", "ann", 4, "ann", 3), new Change("cy", "7", 2, null, 0))));
             }
+            assertThat(windlass(2, "watchlist", "case", "--owner", "ann")).contains("cy");
+            assertThat(cluster.get(2, "/v1/watchlists/case").json().get("owner").asString())
+                    .isEqualTo("ann");
             assertThat(windlass(2, "watchlists")).isEqualTo("name,size\ncase,2\n");
             assertThat(windlass(2, "account", "card:9", "--window", "0")).endsWith("card:9,ann,3\n");
         }

@@ -30,8 +30,9 @@ public record Description(
         Shape shape,
         Commit commit,
         List<String> denyList,
-        List<Watchlists.Watchlist> watchlists) {
-    public static final int FORMAT = 1;
+        List<Watchlists.Watchlist> watchlists,
+        List<Watchlists.Owner> watchlistOwners) {
+    public static final int FORMAT = 2;
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -52,6 +53,9 @@ public record Description(
             if (format > FORMAT) {
                 throw new IllegalArgumentException("The backup has format " + format + ", and this release of Windlass"
                         + " reads format " + FORMAT + ". Run the release that made it, or a later one.");
+            }
+            if (format == 1) {
+                tree.withArrayProperty("watchlist_owners");
             }
             return MAPPER.treeToValue(tree, Description.class);
         } catch (JacksonException e) {

@@ -35,6 +35,7 @@ record BackupParts(Backend backend) {
     void describe(Call call, Reply reply) throws IOException {
         Head head = backend.backups().head(backend.windowFor(call));
         boolean hasLists = backend.job().components().isPresent();
+        Watchlists.All watchlists = hasLists ? backend.services().watchlists().read() : Watchlists.All.NONE;
         Description description = new Description(
                 Description.FORMAT,
                 backend.job().name(),
@@ -43,7 +44,8 @@ record BackupParts(Backend backend) {
                 head.shape(),
                 head.commit(),
                 hasLists ? backend.services().denyList().accounts() : List.of(),
-                hasLists ? backend.services().watchlists().all() : List.of());
+                watchlists.lists(),
+                watchlists.owners());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 
@@ -65,13 +67,14 @@ record BackupParts(Backend backend) {
     void beginRestore(Call call, Reply reply) throws InterruptedException {
         Description description = description(call);
         requireFit(description);
+        var watchlists = new Watchlists.All(description.watchlists(), description.watchlistOwners());
         Set<AccountId> denied = Problem.onBadInput(() -> {
-            description.watchlists().forEach(Watchlists::check);
+            Watchlists.check(watchlists);
             return description.denyList().stream().map(AccountId::parse).collect(Collectors.toSet());
         });
         backend.backups().beginRestore(backupId(call), description.head());
         if (!description.watchlists().isEmpty()) {
-            backend.services().watchlists().putAll(description.watchlists());
+            backend.services().watchlists().putAll(watchlists);
         }
         if (!denied.isEmpty()) {
             var _ = backend.services().denyList().add(denied);

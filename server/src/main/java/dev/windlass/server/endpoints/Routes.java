@@ -14,6 +14,7 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.http.Route.Endpoint;
 import dev.windlass.server.lists.ListFullException;
+import dev.windlass.server.lists.NotOwnerException;
 import java.util.List;
 
 /** Every call of the HTTP interface, with who may make it, what it takes, and the share of the node that it gets. */
@@ -114,6 +115,8 @@ public final class Routes {
                 post("/v1/watchlists/{name}/add", READ, lists, watching::add).withBody(),
                 post("/v1/watchlists/{name}/remove", READ, lists, watching::remove)
                         .withBody(),
+                post("/v1/watchlists/{name}/owner", ADMIN, lists, watching::handOver)
+                        .withBody(),
                 delete("/v1/watchlists/{name}", READ, lists, watching::delete),
                 get("/v1/watchlists/{name}/events", READ, watchers, watching::events)
                         .taking("window"),
@@ -157,6 +160,8 @@ public final class Routes {
                 throw new Problem(statusFor(e.reason()), String.valueOf(e.getMessage()));
             } catch (RefusedStep e) {
                 throw new Problem(409, String.valueOf(e.getMessage()));
+            } catch (NotOwnerException e) {
+                throw new Problem(403, String.valueOf(e.getMessage()));
             } catch (ListFullException e) {
                 throw new Problem(413, String.valueOf(e.getMessage()));
             }

@@ -128,6 +128,7 @@ final class WatchEvents {
     private List<Watched> readList() {
         List<Watched> watched = backend.services()
                 .watchlists()
+                .read()
                 .find(name)
                 .orElseThrow(() -> Watching.unknown(name))
                 .accounts();

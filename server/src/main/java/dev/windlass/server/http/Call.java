@@ -32,6 +32,10 @@ public final class Call {
         this.visit = visit;
     }
 
+    public User user() {
+        return visit.user();
+    }
+
     /** Returns the segment of the path that stands for the route's placeholder. */
     public <T> T argument(Function<String, T> parser) {
         // A plus sign means a space in a query only.

@@ -37,6 +37,10 @@ public interface Guard {
     interface Visit {
         Visit UNWATCHED = new Visit() {};
 
+        default User user() {
+            return User.WITHOUT_TOKEN;
+        }
+
         default void onJsonBody(byte[] body) {}
 
         /** Comes before each part of a successful reply, and may throw a {@link Problem} to stop it. */

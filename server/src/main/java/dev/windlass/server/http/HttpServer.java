@@ -50,6 +50,8 @@ public final class HttpServer implements AutoCloseable {
         http.setSendServerVersion(false);
         http.setRequestHeaderSize(MAX_HEADER_BYTES);
         http.setInputBufferSize(READ_BUFFER_BYTES);
+        // Otherwise a header that differs only in case from an earlier one on its connection is read as that one.
+        http.setHeaderCacheCaseSensitive(true);
         // Jetty's checks protect servers that map paths to files. Ours hold ids, which may be "..", or contain "/".
         http.setUriCompliance(UriCompliance.UNSAFE);
 

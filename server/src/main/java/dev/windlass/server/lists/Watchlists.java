@@ -3,24 +3,30 @@ package dev.windlass.server.lists;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
+import dev.windlass.server.http.User;
 import dev.windlass.server.text.Excerpts;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Named lists of accounts to watch. All are one stored value, so a change is whole and the limits are exact. */
+/**
+ * Named lists of accounts to watch. All are one stored value, so a change is whole, the limits are exact, and a list
+ * cannot change hands between the check of its owner and its change.
+ */
 public final class Watchlists {
     public static final int MAX_LISTS = 1_000;
     public static final int MAX_ACCOUNTS = 10_000;
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,64}");
-    private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("record of all watchlists", Stored.class, 1);
+    private static final String DESCRIPTION = "record of all watchlists";
+    private static final StoredFormat<All> FORMAT = new StoredFormat<>(DESCRIPTION, All.class, 2)
+            .orOlder(new StoredFormat<>(DESCRIPTION, Format1.class, 1), old -> new All(old.lists(), List.of()));
 
     /** A list, with its accounts in the order in which they were added. Part of the stored format. */
     public record Watchlist(String name, List<Watched> accounts) {}
@@ -28,24 +34,64 @@ public final class Watchlists {
     /** An account that is watched from a window on. Part of the stored format. */
     public record Watched(String account, long fromWindow) {}
 
-    private record Stored(List<Watchlist> lists) {
-        Optional<Watchlist> find(String name) {
+    /** The name of the token that a list belongs to. Part of the stored format. */
+    public record Owner(String list, String token) {}
+
+    /**
+     * The lists at one moment, in the order of their names. Part of the stored format.
+     *
+     * @param owners apart from the lists, so that those which have none take no more room than in format 1
+     */
+    public record All(List<Watchlist> lists, List<Owner> owners) {
+        public static final All NONE = new All(List.of(), List.of());
+
+        public Optional<Watchlist> find(String name) {
             return lists.stream().filter(list -> list.name().equals(name)).findFirst();
         }
 
-        Stored with(Consumer<Map<String, Watchlist>> edit) {
-            Map<String, Watchlist> byName = new TreeMap<>();
-            lists.forEach(list -> byName.put(list.name(), list));
-            edit.accept(byName);
-            ListFullException.requireAtMost(MAX_LISTS, byName.size(), "A cluster", "watchlists");
-            return new Stored(List.copyOf(byName.values()));
+        /** A list has no owner if it was made without a token, or stored in format 1. */
+        public Optional<String> ownerOf(String name) {
+            return owners.stream()
+                    .filter(owner -> owner.list().equals(name))
+                    .map(Owner::token)
+                    .findFirst();
+        }
+
+        private All with(Watchlist list, Optional<String> owner) {
+            All others = without(list.name());
+            ListFullException.requireAtMost(MAX_LISTS, others.lists.size() + 1, "A cluster", "watchlists");
+            return new All(
+                    Stream.concat(others.lists.stream(), Stream.of(list))
+                            .sorted(Comparator.comparing(Watchlist::name))
+                            .toList(),
+                    Stream.concat(others.owners.stream(), owner.map(token -> new Owner(list.name(), token)).stream())
+                            .sorted(Comparator.comparing(Owner::list))
+                            .toList());
+        }
+
+        private All without(String name) {
+            return new All(
+                    lists.stream().filter(list -> !list.name().equals(name)).toList(),
+                    owners.stream().filter(owner -> !owner.list().equals(name)).toList());
+        }
+
+        private void requireOwner(String name, User user) {
+            Optional<String> owner = ownerOf(name);
+            if (!user.isAdmin()
+                    && owner.filter(token -> token.equals(user.name())).isEmpty()) {
+                throw new NotOwnerException("The watchlist %s %s, so this change needs the role admin"
+                        .formatted(
+                                name, owner.map(token -> "belongs to " + token).orElse("has no owner")));
+            }
         }
     }
 
-    private final StoredValue<Stored> value;
+    private record Format1(List<Watchlist> lists) {}
+
+    private final StoredValue<All> value;
 
     public Watchlists(Metadata metadata) {
-        this.value = new StoredValue<>(metadata, "server.watchlists", FORMAT, new Stored(List.of()));
+        this.value = new StoredValue<>(metadata, "server.watchlists", FORMAT, All.NONE);
     }
 
     /** Returns a name that is valid, and throws {@link IllegalArgumentException} for any other. */
@@ -57,58 +103,74 @@ public final class Watchlists {
         return name;
     }
 
-    /** Throws {@link IllegalArgumentException} for a list that could not have been made here. */
-    public static void check(Watchlist list) {
-        checkName(list.name());
-        list.accounts().forEach(watched -> AccountId.parse(watched.account()));
-        ListFullException.requireAtMost(MAX_ACCOUNTS, list.accounts().size(), "A watchlist", "accounts");
+    /** Throws {@link IllegalArgumentException} for lists that could not have been made here. */
+    public static void check(All all) {
+        for (Watchlist list : all.lists()) {
+            checkName(list.name());
+            list.accounts().forEach(watched -> AccountId.parse(watched.account()));
+            ListFullException.requireAtMost(MAX_ACCOUNTS, list.accounts().size(), "A watchlist", "accounts");
+        }
+        all.owners().forEach(owner -> User.checkName(owner.token()));
     }
 
-    /** Returns all lists, in the order of their names. */
-    public List<Watchlist> all() {
-        return value.read().lists();
+    public All read() {
+        return value.read();
     }
 
-    public Optional<Watchlist> find(String name) {
-        return value.read().find(name);
+    /**
+     * Creates the list, as the user's own, if there is none. Anybody may add to a list that has no owner, since that
+     * loses nothing. An account that is on it already keeps its first window.
+     */
+    public All add(User user, String name, Set<AccountId> accounts, long fromWindow) {
+        return value.update(all -> {
+            Optional<Watchlist> found = all.find(name);
+            if (all.ownerOf(name).isPresent()) {
+                all.requireOwner(name, user);
+            }
+            Map<String, Watched> watched =
+                    byAccount(found.map(Watchlist::accounts).orElse(List.of()));
+            accounts.forEach(id -> watched.putIfAbsent(id.toString(), new Watched(id.toString(), fromWindow)));
+            ListFullException.requireAtMost(MAX_ACCOUNTS, watched.size(), "A watchlist", "accounts");
+            return all.with(
+                    new Watchlist(name, List.copyOf(watched.values())),
+                    found.isPresent() ? all.ownerOf(name) : Optional.ofNullable(user.name()));
+        });
     }
 
-    /** Creates the list if there is none. An account that is on it already keeps its first window. */
-    public Watchlist add(String name, Set<AccountId> accounts, long fromWindow) {
-        return change(name, found -> {
-                    Map<String, Watched> watched =
-                            byAccount(found.map(Watchlist::accounts).orElse(List.of()));
-                    accounts.forEach(id -> watched.putIfAbsent(id.toString(), new Watched(id.toString(), fromWindow)));
-                    ListFullException.requireAtMost(MAX_ACCOUNTS, watched.size(), "A watchlist", "accounts");
-                    return Optional.of(new Watchlist(name, List.copyOf(watched.values())));
+    public All remove(User user, String name, Set<AccountId> accounts) {
+        return changeIfPresent(user, name, (all, list) -> {
+            Map<String, Watched> watched = byAccount(list.accounts());
+            accounts.forEach(id -> watched.remove(id.toString()));
+            return all.with(new Watchlist(name, List.copyOf(watched.values())), all.ownerOf(name));
+        });
+    }
+
+    public All handOver(User user, String name, String token) {
+        return changeIfPresent(user, name, (all, list) -> all.with(list, Optional.of(token)));
+    }
+
+    public void delete(User user, String name) {
+        var _ = changeIfPresent(user, name, (all, _) -> all.without(name));
+    }
+
+    /** Stores whole lists with their owners, in place of any with the same names. */
+    public void putAll(All added) {
+        var _ = value.update(stored -> {
+            All all = stored;
+            for (Watchlist list : added.lists()) {
+                all = all.with(list, added.ownerOf(list.name()));
+            }
+            return all;
+        });
+    }
+
+    private All changeIfPresent(User user, String name, BiFunction<All, Watchlist, All> change) {
+        return value.update(all -> all.find(name)
+                .map(list -> {
+                    all.requireOwner(name, user);
+                    return change.apply(all, list);
                 })
-                .orElseThrow();
-    }
-
-    /** Returns the list as it is now, or nothing if there is none. */
-    public Optional<Watchlist> remove(String name, Set<AccountId> accounts) {
-        return change(
-                name,
-                found -> found.map(list -> {
-                    Map<String, Watched> watched = byAccount(list.accounts());
-                    accounts.forEach(id -> watched.remove(id.toString()));
-                    return new Watchlist(name, List.copyOf(watched.values()));
-                }));
-    }
-
-    /** Stores whole lists, in place of any with the same names. */
-    public void putAll(List<Watchlist> added) {
-        var _ = value.update(stored -> stored.with(lists -> added.forEach(list -> lists.put(list.name(), list))));
-    }
-
-    public void delete(String name) {
-        var _ = change(name, _ -> Optional.empty());
-    }
-
-    private Optional<Watchlist> change(String name, UnaryOperator<Optional<Watchlist>> edit) {
-        return value.update(stored -> stored.with(lists ->
-                        edit.apply(Optional.ofNullable(lists.remove(name))).ifPresent(list -> lists.put(name, list))))
-                .find(name);
+                .orElse(all));
     }
 
     private static Map<String, Watched> byAccount(List<Watched> accounts) {

@@ -57,18 +57,24 @@ public final class ListCommands {
         @Option(names = "--delete", description = "Delete the list.")
         private boolean delete;
 
+        @Option(names = "--owner", paramLabel = "TOKEN", description = "Hand the list over to the token of this name.")
+        private @Nullable String owner;
+
         @Override
         int run(WindlassClient client) {
             Watchlist list = client.watchlist(name);
             if (delete) {
-                if (!added.isEmpty() || !removed.isEmpty()) {
-                    throw new CommandFailure("--delete does not go with --add or --remove");
+                if (!added.isEmpty() || !removed.isEmpty() || owner != null) {
+                    throw new CommandFailure("--delete does not go with --add, --remove or --owner");
                 }
                 list.delete();
                 return 0;
             }
             if (!added.isEmpty()) {
                 list.add(added);
+            }
+            if (owner != null) {
+                list.handOver(owner);
             }
             return print(removed.isEmpty() ? list.accounts() : list.remove(removed));
         }

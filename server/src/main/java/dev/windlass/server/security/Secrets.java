@@ -13,6 +13,7 @@ final class Secrets {
     private static final String PREFIX = "windlass_";
     private static final int RANDOM_BYTES = 32;
     private static final Pattern SECRET = Pattern.compile(PREFIX + "[0-9a-f]{" + 2 * RANDOM_BYTES + "}");
+    private static final Pattern IN_ANY_CASE = Pattern.compile(SECRET.pattern(), Pattern.CASE_INSENSITIVE);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private Secrets() {}
@@ -38,6 +39,6 @@ final class Secrets {
 
     /** Blanks out secrets that a client has put in the wrong place, such as a query. */
     static String redact(String text) {
-        return SECRET.matcher(text).replaceAll(PREFIX + "REDACTED");
+        return IN_ANY_CASE.matcher(text).replaceAll(PREFIX + "REDACTED");
     }
 }

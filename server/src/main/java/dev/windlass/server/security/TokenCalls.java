@@ -3,6 +3,7 @@ package dev.windlass.server.security;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.User;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -19,7 +20,7 @@ record TokenCalls(TokenRegister register, KnownTokens known) {
     }
 
     void create(Call call, Reply reply) throws InterruptedException {
-        String name = call.argument(Token::checkName);
+        String name = call.argument(User::checkName);
         List<Role> roles = call.requiredParameter(
                 "roles", text -> Stream.of(text.split(",", -1)).map(Role::parse).toList());
         String secret = Secrets.create();
@@ -31,7 +32,7 @@ record TokenCalls(TokenRegister register, KnownTokens known) {
     }
 
     void revoke(Call call, Reply reply) throws InterruptedException {
-        String name = call.argument(Token::checkName);
+        String name = call.argument(User::checkName);
         Token token = register.read().named(name).orElseThrow(() -> new Problem(404, "No token is named " + name));
         register.update(list -> list.without(token));
         known.refresh();

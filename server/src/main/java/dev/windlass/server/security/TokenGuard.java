@@ -3,7 +3,9 @@ package dev.windlass.server.security;
 import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.User;
 import dev.windlass.server.security.AuditLog.Trail;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,11 @@ record TokenGuard(KnownTokens tokens, AuditLog audit) implements Guard {
         }
 
         @Override
+        public User user() {
+            return new User(token.name(), token.roles().contains(Role.ADMIN));
+        }
+
+        @Override
         public void onJsonBody(byte[] body) {
             jsonBody = body;
         }
@@ -74,6 +81,9 @@ record TokenGuard(KnownTokens tokens, AuditLog audit) implements Guard {
         @Override
         public void onFailure(@Nullable Integer status) {
             recordOnce(status);
+            if (Objects.equals(status, 403)) {
+                audit.record(Trail.REFUSED, arrival, token, jsonBody, status);
+            }
         }
 
         private boolean recordOnce(@Nullable Integer status) {

@@ -36,6 +36,7 @@ class BackupFolderTest {
             new Shape(2, 60_000, 3, List.of("log[1]")),
             new Commit(9, 9, 1, 1, List.of(), 0, 0, 0),
             List.of(),
+            List.of(),
             List.of());
 
     private BackupFolder folder;
@@ -84,8 +85,8 @@ class BackupFolderTest {
 
     @Test
     void aNewerFormatIsRefusedWhateverElseItHolds() throws IOException {
-        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 2, \"other\": true}");
-        assertThat(verify().err()).contains("has format 2, and this release of Windlass reads format 1");
+        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 3, \"other\": true}");
+        assertThat(verify().err()).contains("has format 3, and this release of Windlass reads format 2");
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,13 @@ class AuditTest {
                 .content()
                 .contains("REDACTED")
                 .doesNotContain(secret);
+    }
+
+    @Test
+    void aSecretInAnotherCaseIsNotRecorded() throws InterruptedException {
+        admit(Access.READ, "/v1/accounts/" + secret.toUpperCase(Locale.ROOT)).beforeSending();
+
+        assertThat(audit.resolve("read.jsonl")).content().doesNotContainIgnoringCase(secret);
     }
 
     @Test

@@ -1,0 +1,57 @@
+package dev.windlass.server.lists;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.wire.StoredFormat;
+import dev.windlass.server.http.User;
+import dev.windlass.server.lists.Watchlists.Watched;
+import dev.windlass.server.lists.Watchlists.Watchlist;
+import dev.windlass.server.support.MemoryMetadata;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Starts from a list in format 1, which had no owners. */
+class WatchlistsTest {
+    private static final User ANN = new User("ann", false);
+    private static final User ADMIN = new User("root", true);
+    private static final Watchlist OLD = new Watchlist("old", List.of(new Watched("7", 2)));
+
+    private record Format1(List<Watchlist> lists) {}
+
+    private final MemoryMetadata metadata = new MemoryMetadata();
+    private final Watchlists watchlists = new Watchlists(metadata);
+
+    @BeforeEach
+    void storeFormat1() {
+        byte[] stored = new StoredFormat<>("lists", Format1.class, 1).encode(new Format1(List.of(OLD)));
+        assertThat(metadata.compareAndSet("server.watchlists", Metadata.ABSENT, stored))
+                .isCompletedWithValue(true);
+    }
+
+    @Test
+    void anybodyAddsToAListWithoutAnOwnerButGainsNoRightToIt() {
+        watchlists.add(ANN, "old", Set.of(AccountId.of(8)), 3);
+
+        assertThatThrownBy(() -> watchlists.remove(ANN, "old", Set.of(AccountId.of(7))))
+                .hasMessageContaining("has no owner");
+        assertThatThrownBy(() -> watchlists.delete(ANN, "old")).hasMessageContaining("has no owner");
+        assertThat(new Watchlists(metadata).read())
+                .isEqualTo(new Watchlists.All(
+                        List.of(new Watchlist("old", List.of(new Watched("7", 2), new Watched("8", 3)))), List.of()));
+    }
+
+    @Test
+    void aListThatIsHandedOverIsItsOwnersOnEveryNode() {
+        watchlists.handOver(ADMIN, "old", "ann");
+
+        Watchlists elsewhere = new Watchlists(metadata.fromAnotherNode());
+        assertThat(elsewhere.read().lists()).containsExactly(OLD);
+        elsewhere.delete(ANN, "old");
+        assertThat(watchlists.read()).isEqualTo(Watchlists.All.NONE);
+    }
+}
