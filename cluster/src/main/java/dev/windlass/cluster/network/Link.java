@@ -9,9 +9,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
+import java.net.ConnectException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,10 +22,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sending end of one lane to one peer. It connects when a frame waits, and drops the waiting frames when a connection
  * fails, since by then the engine has newer ones. Apart from {@link #send}, all runs on the link's own event loop.
+ *
+ * <p>When a connection ends, it connects again even with nothing to send. If that is refused, the peer has probably crashed.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure closes the channel, and that is listened for.
 final class Link {
     private static final int RECONNECT_DELAY_MILLIS = 100;
+    /** A dying process's port may still take a connection after its others have ended, so one check is not enough. */
+    private static final int CHECKS = 3;
+
+    private static final int CHECK_DELAY_MILLIS = 10;
+    /** A connection that ends sooner was probably turned away, and checking after each would never end. */
+    private static final long ACCEPTED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Frames are copied off the heap piece by piece, as the socket takes them, so direct memory stays small. */
     private static final int MAX_WRITE_BYTES = 256 << 10;
     /** After this many writes, the other connections on the same thread get a turn. */
@@ -36,11 +46,15 @@ final class Link {
     private final Sockets sockets;
     private final EventLoop thread;
     private final FrameQueue queue;
+    private final Runnable onCrash;
     private @Nullable Channel channel;
     private NodeAddress address = NodeAddress.NONE;
     private boolean mayConnect = true;
+    private boolean wasConnected;
+    private int checksLeft;
 
-    Link(NodeConfig config, int peer, Sockets sockets, FrameQueue queue) {
+    Link(NodeConfig config, int peer, Sockets sockets, FrameQueue queue, Runnable onCrash) {
+        this.onCrash = onCrash;
         this.config = config;
         this.peer = peer;
         this.sockets = sockets;
@@ -72,7 +86,8 @@ final class Link {
             channel.close();
         } else if (listed.equals(NodeAddress.NONE)) {
             queue.clear();
-        } else if (mayConnect && !queue.isEmpty()) {
+        } else if (mayConnect && (checksLeft > 0 || !queue.isEmpty())) {
+            wasConnected &= listed.equals(address);
             address = listed;
             connect();
         }
@@ -92,13 +107,14 @@ final class Link {
 
     private void connect() {
         mayConnect = false;
+        checksLeft = Math.max(0, checksLeft - 1);
         ChannelFuture connecting =
                 sockets.connector(thread).handler(new Events()).connect(address.host(), address.port(Port.ENGINE));
         connecting.addListener(outcome -> {
             if (outcome.isSuccess()) {
                 onConnected(connecting.channel());
             } else {
-                onClosed();
+                onFailed(outcome.cause());
             }
         });
     }
@@ -106,10 +122,25 @@ final class Link {
     private void onConnected(Channel open) {
         channel = open;
         config.tls().ifPresent(tls -> open.pipeline().addFirst(new SslHandler(tls.connectingEngine())));
-        open.closeFuture().addListener(_ -> onClosed());
+        wasConnected = true;
+        long connectedAt = System.nanoTime();
+        open.closeFuture().addListener(_ -> {
+            checksLeft = System.nanoTime() - connectedAt > ACCEPTED_AFTER_NANOS ? CHECKS : checksLeft;
+            onClosed();
+        });
         open.writeAndFlush(Unpooled.wrappedBuffer(Greeting.of(config, peer, Port.ENGINE)), open.voidPromise());
         pump();
         sockets.own(open);
+    }
+
+    /** Silence and a missing route say nothing about the peer's process. */
+    private void onFailed(Throwable cause) {
+        if (wasConnected && cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+            onCrash.run();
+        }
+        wasConnected = false;
+        checksLeft = 0;
+        onClosed();
     }
 
     private void onClosed() {
@@ -119,7 +150,8 @@ final class Link {
             mayConnect = true;
             pump();
         };
-        thread.schedule(allowConnecting, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        thread.schedule(
+                allowConnecting, checksLeft > 0 ? CHECK_DELAY_MILLIS : RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private final class Events extends SimpleChannelInboundHandler<ByteBuf> {

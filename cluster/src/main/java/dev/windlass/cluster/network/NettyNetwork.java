@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
 
 /** A {@link Network} with one TCP connection for each peer and lane, made when it is first needed. */
@@ -24,6 +25,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final Links control;
     private final Links bulk;
     private volatile Receiver receiver = (_, _) -> {};
+    private volatile IntConsumer crashWatcher = _ -> {};
 
     private NettyNetwork(NodeConfig config) {
         this.config = config;
@@ -53,6 +55,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     public void listen(Receiver newReceiver) {
         receiver = newReceiver;
+    }
+
+    @Override
+    public void watchCrashes(IntConsumer watcher) {
+        crashWatcher = watcher;
     }
 
     @Override
@@ -87,7 +94,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
         Link to(int peer) {
             if (byPeer.get(peer) == null) {
-                byPeer.compareAndSet(peer, null, new Link(config, peer, sockets, new FrameQueue(budget)));
+                Link link = new Link(config, peer, sockets, new FrameQueue(budget), () -> crashWatcher.accept(peer));
+                byPeer.compareAndSet(peer, null, link);
             }
             return byPeer.get(peer);
         }

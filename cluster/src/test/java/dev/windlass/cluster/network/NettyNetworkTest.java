@@ -35,6 +35,7 @@ class NettyNetworkTest {
     private final int firstPort = FreePorts.forNodes(3);
     private final List<NettyNetwork> started = new ArrayList<>();
     private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Integer> crashes = new LinkedBlockingQueue<>();
 
     private record Arrival(int sender, byte[] frame) {}
 
@@ -100,6 +101,37 @@ class NettyNetworkTest {
             assertThat(arrival.frame).containsExactly(run);
             receiver.close();
             arrivals.clear();
+        }
+    }
+
+    @Test
+    void aPeerWhosePortClosesIsReportedThoughNothingMoreIsSentToIt() throws Exception {
+        NettyNetwork peer = start(0);
+        Network sender = start(1);
+        sender.watchCrashes(crashes::add);
+        sender.send(0, CONTROL, FRAME);
+        arrivals.take();
+        Thread.sleep(1_100);
+
+        peer.close();
+
+        assertThat(crashes.take()).isZero();
+    }
+
+    @Test
+    void neitherAPeerThatHasNotStartedNorOneThatOnlyHangsUpIsReported() throws Exception {
+        Network sender = start(1);
+        sender.watchCrashes(crashes::add);
+        sender.send(2, CONTROL, FRAME);
+        try (ServerSocket peer = config(0).listen(Port.ENGINE)) {
+            sender.send(0, CONTROL, FRAME);
+            try (Socket _ = peer.accept()) {
+                Thread.sleep(1_100);
+            }
+            try (Socket check = peer.accept()) {
+                assertThat(check.getInputStream().readNBytes(Greeting.BYTES)).hasSize(Greeting.BYTES);
+                assertThat(crashes).isEmpty();
+            }
         }
     }
 

@@ -9,11 +9,13 @@ import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiPredicate;
@@ -26,7 +28,7 @@ import java.util.function.UnaryOperator;
  * them, and announces it.
  */
 final class Coordinator {
-    /** A write makes this the only coordinator for this long from its start. {@link Election} waits longer. */
+    /** For this long from the start of a write, no other coordinator changes what readers are told. */
     static final long LEASE_MILLIS = 1_500;
 
     private static final String NO_LEASE = "The coordinator cannot reach a majority of the voters";
@@ -36,9 +38,6 @@ final class Coordinator {
     /** A coordinator that cannot write for this long falls silent, since it has probably been replaced. */
     private static final long SILENT_AFTER_MILLIS = 3_000;
 
-    /** A coordinator that hears no majority of the voters for this long makes way for one that may. */
-    private static final int RESIGN_AFTER_ROUNDS = 24;
-
     /** Partitions move just after a commit, or when the next window is at least this far off. */
     private static final long LULL_MILLIS = 10_000;
 
@@ -46,35 +45,43 @@ final class Coordinator {
     private final Fibers fibers;
     private final Cell<Control> cell;
     private final Roster roster;
-    private final CutOffs cutOffs;
+    private final Tenure tenure;
     private final Herald herald;
-    private final SlowNodes slowNodes;
+    private final Blame blame;
     private final Planner planner;
     private final WallCloser wallCloser;
     private final HistoryPages pages;
     private final Signal news;
     private final Signal decided;
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
+    private final long soleFrom;
     private Committer committer;
     private boolean hasNews;
     private long decisions;
     private long wroteAt;
     private long committedAt;
-    private long lastMajorityRound;
 
-    /** {@code claimedAt} is when the write began that made this node the coordinator. */
-    Coordinator(NodeContext node, Cell<Control> cell, int predecessor, long claimedAt, Patience patience) {
+    /**
+     * How a node came into office.
+     *
+     * @param claimedAt when the write began that made it the coordinator
+     * @param soleFrom when the lease of every earlier coordinator has run out
+     */
+    record Succession(int predecessor, long claimedAt, long soleFrom, Directive.Starvation starvation) {}
+
+    Coordinator(NodeContext node, Cell<Control> cell, Succession succession) {
         this.node = node;
         this.fibers = node.fibers();
         this.cell = cell;
-        this.wroteAt = claimedAt;
-        this.roster = new Roster(fibers, node.lineup(), predecessor, patience);
-        this.cutOffs = new CutOffs(roster, node.id());
+        this.wroteAt = succession.claimedAt();
+        this.soleFrom = succession.soleFrom();
+        this.roster = new Roster(fibers::now, node.lineup(), succession.predecessor(), succession.starvation());
+        this.tenure = new Tenure(roster, node.id());
         this.committer = new Committer(node, roster);
         this.herald =
                 new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
-        this.slowNodes = new SlowNodes(roster);
-        this.planner = new Planner(node, roster, slowNodes);
+        this.blame = new Blame(roster);
+        this.planner = new Planner(node, roster, new Membership(roster, blame));
         this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
         this.pages = new HistoryPages(fibers, node.platform().metadata());
         this.news = new Signal(fibers);
@@ -86,12 +93,10 @@ final class Coordinator {
         Scope rounds = fibers.newScope();
         rounds.spawn(this::keepRounds);
         try {
-            while (roster.round() - lastMajorityRound < RESIGN_AFTER_ROUNDS) {
-                if (isTooSlowForOffice()) {
-                    return "it is far slower than the other nodes";
-                }
-                if (cutOffs.areFrequent()) {
-                    return "its network fails again and again";
+            while (true) {
+                Optional<String> reason = tenure.reasonToResign(cell.value().plan(), planner.hasPlanned());
+                if (reason.isPresent()) {
+                    return reason.get();
                 }
                 hasNews = false;
                 decide();
@@ -99,7 +104,6 @@ final class Coordinator {
                 decided.raise();
                 news.await(() -> hasNews, Math.clamp(millisUntilDue(), 1, TICK_MILLIS));
             }
-            return "it does not hear a majority of the voters";
         } finally {
             rounds.cancel();
             wroteAt = -LEASE_MILLIS;
@@ -114,7 +118,16 @@ final class Coordinator {
         }
     }
 
-    /** Returns the control record, at a moment when no other coordinator can have changed it. */
+    void notePulse(int sender) {
+        roster.health(sender).notePulse();
+    }
+
+    void noteCrash(int crashed) {
+        roster.noteCrash(crashed, herald.nextSequence());
+        wake();
+    }
+
+    /** Returns the control record, at a moment when no other coordinator can have published or restored anything. */
     Control readControl() {
         await(this::holdsLease, NO_LEASE);
         return cell.value();
@@ -189,14 +202,6 @@ final class Coordinator {
                 () -> roster.all(cell.value().plan(), report -> report.echo() >= sequence), 2 * herald.roundMillis());
     }
 
-    /** It first drops itself from the plan, so that its successor need not find out again that it is slow. */
-    private boolean isTooSlowForOffice() {
-        return slowNodes.isSlow(node.id())
-                && planner.hasPlanned()
-                && roster.round() >= RESIGN_AFTER_ROUNDS
-                && cell.value().plan().members().stream().noneMatch(member -> member.node() == node.id());
-    }
-
     /** A window that waits for a failed attempt to be retried is not held up by any node, but the retry may be. */
     private boolean windowsWait() {
         Control control = cell.value();
@@ -213,7 +218,6 @@ final class Coordinator {
         return new Diagnosis(
                 cell.value(),
                 roster,
-                slowNodes,
                 node.settings(),
                 committer.batch(),
                 planner.failure(),
@@ -284,7 +288,13 @@ final class Coordinator {
         return stored.withHistory(fibers.retry(() -> pages.tidy(stored.history(), oldestKept), _ -> {}));
     }
 
+    /** A predecessor that only seems dead answers reads until its lease ends, and must not be proved wrong before then. */
     private void write(Control next) {
+        boolean seenByReaders = next.published() != cell.value().published()
+                || !Objects.equals(next.origin(), cell.value().origin());
+        if (seenByReaders && fibers.now() < soleFrom) {
+            fibers.sleep(soleFrom - fibers.now());
+        }
         long start = fibers.now();
         cell.update(_ -> next.withAliveAt(clusterTime(), wallCloser.calmUntil(next, clusterTime())));
         wroteAt = start;
@@ -309,9 +319,12 @@ final class Coordinator {
             if (start - wroteAt < SILENT_AFTER_MILLIS) {
                 roster.follow(node.lineup());
                 roster.startRound();
-                cutOffs.startRound();
-                slowNodes.startRound(windowsWait(), cell.value().plan());
-                lastMajorityRound = roster.hearsMajorityOfVoters() ? roster.round() : lastMajorityRound;
+                blame.startRound(cell.value().plan(), windowsWait());
+                tenure.startRound(holdsLease());
+                roster.nodes()
+                        .filter(other -> !roster.isDown(other) && roster.silentRounds(other) >= Patience.LATE_ROUNDS)
+                        .forEach(node.rpc()::ping);
+                wake();
                 herald.makeRound();
             } else {
                 fibers.sleep(herald.roundMillis());

@@ -3,7 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineSettings;
-import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
@@ -25,15 +25,12 @@ import org.jspecify.annotations.Nullable;
 record Diagnosis(
         Control control,
         Roster roster,
-        SlowNodes slowNodes,
         EngineSettings settings,
         @Nullable Batch batch,
         String failure,
         boolean cancelled,
         long leastEcho) {
     static final long ANY_ECHO = 0;
-
-    private static final String FULL_DISK = "has a full disk";
 
     ClusterStatus status(long clusterTime) {
         Plan plan = control.plan();
@@ -72,19 +69,16 @@ record Diagnosis(
                     node, ClusterStatus.NodeState.RETIRING, partitions, "is handing over its partitions and copies");
         }
         if (!control.plan().members().contains(new Plan.Member(node, report.incarnation()))) {
-            String why = report.unreachable().length > 0
-                    ? "cannot reach nodes " + Arrays.toString(report.unreachable())
-                    : report.copies() == Ledgers.Copies.DISK_FULL
-                            ? FULL_DISK
-                            : slowNodes.isSlow(node)
-                                    ? "is far slower than the other nodes"
-                                    : "waits to be given partitions";
+            String why = roster.health(node).lacks().stream()
+                    .findFirst()
+                    .map(lack -> inWords(lack, report))
+                    .orElse("waits to be given partitions");
             return new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.EXCLUDED, 0, why);
         }
         String problem = problemOf(report).orElseGet(() -> switch (report.copies()) {
             case COMPLETE -> report.echo() >= leastEcho ? "" : "is slow to answer the coordinator";
             case REPAIRING -> "is checking or restoring copies";
-            case DISK_FULL -> FULL_DISK;
+            case DISK_FULL -> inWords(Lack.DISK, report);
         });
         return problem.isEmpty()
                 ? new ClusterStatus.NodeStatus(
@@ -95,12 +89,24 @@ record Diagnosis(
                 : new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.RECOVERING, partitions, problem);
     }
 
+    private static String inWords(Lack lack, Report report) {
+        return switch (lack) {
+            case DISK -> "has a full disk";
+            case PEER ->
+                report.unreachable().length > 0
+                        ? "cannot reach nodes " + Arrays.toString(report.unreachable())
+                        : "cannot be reached by some nodes";
+            case STORAGE -> "reports that " + report.trouble();
+            case CPU -> "is far slower than the other nodes";
+        };
+    }
+
     private Optional<String> problemOf(Report report) {
         if (report.epoch() != control.plan().epoch()) {
             return Optional.of("has not taken up the latest plan");
         }
         if (!report.trouble().isEmpty()) {
-            return Optional.of("reports that " + report.trouble());
+            return Optional.of(inWords(Lack.STORAGE, report));
         }
         return report.loop().ready()
                 ? Optional.empty()

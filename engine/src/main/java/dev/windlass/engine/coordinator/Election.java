@@ -3,13 +3,20 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.health.Backoff;
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Shape;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * <p>The coordinator rewrites the control record a few times a second, and a voter that sees it unchanged for longer
  * than a lease claims it. Judging by the record, and not by messages, means that two voters who cannot reach each other
  * do not depose each other in turn.
+ *
+ * <p>A coordinator that seems to have crashed is succeeded at once. It may be alive behind a firewall, so its successor
+ * does everything but publish until the old lease has run out.
  */
 public final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
@@ -28,19 +38,44 @@ public final class Election {
     private static final long GREETINGS_APART_MILLIS = 20_000;
     private static final long TAKEOVER_MILLIS = Coordinator.LEASE_MILLIS + 300;
 
-    /** After an outage of the metadata store, the coordinator gets this many looks' time to write again. */
-    private static final int MIN_LOOKS = 5;
+    /** A lease as another node must reckon it, whose clock may run a little faster. */
+    private static final long OTHERS_LEASE_MILLIS = Coordinator.LEASE_MILLIS + 50;
+
+    /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
+    private static final long STAGGER_MILLIS = 100;
+
+    /** After an outage of the metadata store, the coordinator gets this long to write again. */
+    private static final long REWRITE_MILLIS = 1_000;
+
+    private static final long SHORT_TERM_MILLIS = 6_000;
 
     private final NodeContext node;
     private final Fibers fibers;
     private final Shape shape;
-    private final Turnover turnover = new Turnover();
+    private final Signal crashed;
+    private final Map<Integer, Timeout> crashes = new TreeMap<>();
+
+    /** Waits longer from the third short term on, since coordinators are then deposed too soon to learn of starvation. */
+    private final Backoff turnover;
+
+    private long term;
+    private boolean hasServed;
+
+    /** The last term whose coordinator this node has seen crash. */
+    private long crashedTerm = -1;
+
     private @Nullable Coordinator coordinator;
+
+    /** A control record that may be claimed, and when the lease of whoever wrote it has run out. */
+    private record Vacancy(Cell<Control> cell, long leaseEnd) {}
 
     private Election(NodeContext node) {
         this.node = node;
         this.fibers = node.fibers();
         this.shape = Shape.of(node.settings(), node.catalog().job());
+        this.crashed = new Signal(fibers);
+        this.turnover =
+                new Backoff(fibers::now, TAKEOVER_MILLIS / 4, Patience.MAX_FACTOR * TAKEOVER_MILLIS, SHORT_TERM_MILLIS);
     }
 
     /** Has this node stand for coordinator, if it is a voter. */
@@ -48,11 +83,9 @@ public final class Election {
         Election election = new Election(node);
         FrontDesk.open(node, election::current);
         RestoreDesk.open(node, election::current);
-        node.rpc()
-                .serveNotices(
-                        Report.class,
-                        (sender, report) -> Optional.ofNullable(election.coordinator)
-                                .ifPresent(current -> current.hear(sender, report)));
+        node.rpc().serveNotices(Report.class, (sender, report) -> election.inOffice(it -> it.hear(sender, report)));
+        node.rpc().onPulse(sender -> election.inOffice(it -> it.notePulse(sender)));
+        node.rpc().onCrash(election::noteCrash);
         if (node.id() < node.lineup().voters()) {
             node.fibers().spawn(election::run);
             node.fibers().spawn(election::keepAcquainted);
@@ -66,30 +99,55 @@ public final class Election {
         return coordinator;
     }
 
+    private void inOffice(Consumer<Coordinator> action) {
+        Optional.ofNullable(coordinator).ifPresent(action);
+    }
+
+    private void noteCrash(int other) {
+        crashes.put(other, Timeout.started(fibers::now));
+        inOffice(it -> it.noteCrash(other));
+        if (other == node.view().coordinator()) {
+            crashedTerm = node.view().term();
+            crashed.raise();
+        }
+    }
+
     private void run() {
         while (true) {
-            Cell<Control> cell = awaitVacancy();
+            Vacancy vacancy = awaitVacancy();
             try {
-                int predecessor = cell.value().coordinator();
-                long claimedAt = fibers.now();
-                Patience patience = new Patience(
-                        node.lineup().count(),
-                        patience(cell.value()),
-                        node.view().starvation().signs());
-                cell.update(control -> control.claimedBy(node.id()).withShape(shape));
-                LOG.info(
-                        "Node {} is the coordinator for term {}",
-                        node.id(),
-                        cell.value().term());
-                coordinator = new Coordinator(node, cell, predecessor, claimedAt, patience);
-                String reason = coordinator.run();
-                LOG.warn("Node {} resigns as coordinator: {}", node.id(), reason);
+                coordinator = claim(vacancy);
+                LOG.warn("Node {} resigns as coordinator: {}", node.id(), coordinator.run());
             } catch (EngineException e) {
                 LOG.debug("Node {} is not the coordinator: {}", node.id(), e.getMessage());
             }
-            coordinator = null;
-            fibers.sleep(TAKEOVER_MILLIS);
+            if (coordinator != null) {
+                coordinator = null;
+                hasServed = true;
+                fibers.sleep(TAKEOVER_MILLIS);
+            }
         }
+    }
+
+    private Coordinator claim(Vacancy vacancy) {
+        Cell<Control> cell = vacancy.cell();
+        var succession = new Coordinator.Succession(
+                cell.value().coordinator(),
+                fibers.now(),
+                vacancy.leaseEnd(),
+                new Directive.Starvation(patience(), node.view().starvation().signs()));
+        cell.update(control -> control.claimedBy(node.id()));
+        LOG.info(
+                "Node {} is the coordinator for term {}",
+                node.id(),
+                cell.value().term());
+        Coordinator claimed = new Coordinator(node, cell, succession);
+        crashes.forEach((other, since) -> {
+            if (since.isWithin(2 * TAKEOVER_MILLIS)) {
+                claimed.noteCrash(other);
+            }
+        });
+        return claimed;
     }
 
     /** Connecting to hundreds of nodes takes seconds, so the voters of a large cluster do that before they are needed. */
@@ -99,7 +157,7 @@ public final class Election {
             if (lineup.count() >= Tuning.SPARE_VOTERS_FROM_NODES) {
                 lineup.nodes().forEach(other -> {
                     fibers.sleep(GREETING_MILLIS);
-                    node.rpc().greet(other);
+                    node.rpc().ping(other);
                 });
             }
             fibers.sleep(GREETINGS_APART_MILLIS);
@@ -107,48 +165,68 @@ public final class Election {
     }
 
     /** Returns how many times longer than usual to wait for a silent coordinator. */
-    private int patience(Control control) {
-        return Math.max(node.view().starvation().patience(), turnover.factorAt(fibers.now(), control.term()));
+    private int patience() {
+        return Math.max(node.view().starvation().patience(), (int) (turnover.next() / 2 / TAKEOVER_MILLIS));
     }
 
-    /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
-    private Cell<Control> awaitVacancy() {
+    private Vacancy awaitVacancy() {
         int version = Integer.MIN_VALUE;
-        long unchangedSince = 0;
-        int looks = 0;
-        long lookedAt = fibers.now();
+        Timeout unchanged = new Timeout(fibers::now);
+        Timeout storeUp = new Timeout(fibers::now);
+        Timeout sinceLook = Timeout.started(fibers::now);
         while (true) {
+            long knownCrashedTerm = crashedTerm;
+            long pauseMillis = WATCH_MILLIS;
             try {
-                Cell<Control> cell = Cell.read(
-                        fibers,
-                        node.platform().metadata(),
-                        Control.KEY,
-                        Control.FORMAT,
-                        Control.initial(shape, node.settings().clock()));
-                shape.requireSameAs(cell.value()
-                        .plan()
-                        .shape()
-                        .withArchivesOf(node.catalog().job()));
+                Cell<Control> cell = look();
                 if (cell.version() != version) {
                     version = cell.version();
-                    unchangedSince = fibers.now();
+                    unchanged.restart();
                 }
                 // A gap means that the store was out, or that this voter was paused and may have been its leader.
-                looks = fibers.now() - lookedAt > WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2 ? 0 : looks + 1;
-                lookedAt = fibers.now();
-                long unchangedMillis = fibers.now() - unchangedSince - node.id() * WATCH_MILLIS;
-                long takeoverMillis = TAKEOVER_MILLIS * patience(cell.value());
-                boolean vacant = version == Metadata.ABSENT
-                        ? unchangedMillis >= 0
-                        : unchangedMillis >= takeoverMillis
-                                && (looks >= MIN_LOOKS || unchangedMillis >= takeoverMillis + 3 * TAKEOVER_MILLIS);
-                if (vacant) {
-                    return cell;
+                storeUp.runWhile(sinceLook.isWithin(WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2));
+                sinceLook.restart();
+                long waitMillis = millisUntilVacant(cell, unchanged, storeUp);
+                if (waitMillis <= 0) {
+                    long leaseMillis = version == Metadata.ABSENT ? 0 : OTHERS_LEASE_MILLIS;
+                    return new Vacancy(cell, fibers.now() - unchanged.elapsed() + leaseMillis);
                 }
+                pauseMillis = Math.min(pauseMillis, waitMillis);
             } catch (EngineException e) {
-                looks = 0;
+                storeUp.stop();
             }
-            fibers.sleep(WATCH_MILLIS);
+            crashed.await(() -> crashedTerm != knownCrashedTerm, pauseMillis);
         }
+    }
+
+    private Cell<Control> look() {
+        Control initial = Control.initial(shape, node.settings().clock());
+        Cell<Control> cell = Cell.read(fibers, node.platform().metadata(), Control.KEY, Control.FORMAT, initial);
+        shape.requireSameAs(cell.value().plan().shape());
+        if (term > 0 && cell.value().term() > term) {
+            turnover.fail();
+        }
+        term = cell.value().term();
+        return cell;
+    }
+
+    private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp) {
+        int holder = cell.value().coordinator();
+        long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
+        Timeout sinceCrash = crashes.get(holder);
+        if (cell.value().term() == crashedTerm && sinceCrash != null && sinceCrash.isWithin(2 * TAKEOVER_MILLIS)) {
+            return staggerMillis - sinceCrash.elapsed();
+        }
+        if (holder == node.id() && !hasServed) {
+            // The coordinator was an earlier process on this node.
+            return 0;
+        }
+        if (cell.version() == Metadata.ABSENT) {
+            return 2 * staggerMillis - unchanged.elapsed();
+        }
+        long overdueMillis = unchanged.elapsed() - TAKEOVER_MILLIS * patience() - staggerMillis;
+        // A store that keeps failing must not keep a dead coordinator in office.
+        long rewriteMillis = Math.min(REWRITE_MILLIS - storeUp.elapsed(), 3 * TAKEOVER_MILLIS - overdueMillis);
+        return Math.max(-overdueMillis, rewriteMillis);
     }
 }

@@ -1,19 +1,33 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Directive;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Stretches the time-outs while the cluster is starved, since giving a node up would then only add to the load.
+ * Learns from the silences that nodes have come back from how long the next one should be waited out.
  *
- * <p>The sign of starvation is that several nodes fall silent for a while. One or two that do, however often, change
- * nothing.
+ * <p>A cluster is <em>steady</em> while every answer is prompt. One late answer makes it <em>ordinary</em> for some minutes.
+ * It is <em>starved</em> when several nodes fall silent for a while, and giving one up would only add to the load. One or
+ * two that do, however often, are not enough for that.
  */
 final class Patience {
     static final int MAX_FACTOR = 8;
+
+    /** With rounds of 250 ms, a node is given up after 1.25 s in a steady cluster, and after 2 s in an ordinary one. */
+    static final int STEADY_ROUNDS = 5;
+
+    static final int ORDINARY_ROUNDS = 8;
+
+    /** A node that has been silent for so many rounds is half a second late. */
+    static final int LATE_ROUNDS = 3;
+
+    /** Spans several windows, since a cluster is often busy only as one closes. */
+    private static final int STEADY_AFTER_ROUNDS = 1_200;
 
     private static final int MIN_WITNESSES = 3;
     private static final int NODES_PER_WITNESS = 10;
@@ -24,9 +38,10 @@ final class Patience {
     private static final int MIN_MEMORY_ROUNDS = 60;
     private static final int MAX_MEMORY_ROUNDS = 240;
 
+    private final LongSupplier round;
     private final Map<Integer, Silence> lastSilences = new TreeMap<>();
     private final int witnesses;
-    private long round;
+    private final Timeout sinceLateAnswer;
     private long starvedSince;
     private long starvedUntil;
     private int starvedFactor;
@@ -34,61 +49,81 @@ final class Patience {
 
     private record Silence(int rounds, long endRound) {}
 
-    /** Goes on from what the previous coordinator last announced. */
-    Patience(int nodes, int inheritedFactor, List<Directive.Silence> inheritedSigns) {
-        inheritedSigns.forEach(sign -> lastSilences.put(
-                sign.node(), new Silence(sign.rounds(), -sign.ageRounds() - Roster.DOWN_AFTER_ROUNDS)));
+    /** Goes on from what the previous coordinator last announced. {@code round} counts from 0. */
+    Patience(LongSupplier round, int nodes, Directive.Starvation inherited) {
+        inherited
+                .signs()
+                .forEach(sign ->
+                        lastSilences.put(sign.node(), new Silence(sign.rounds(), -sign.ageRounds() - ORDINARY_ROUNDS)));
+        this.round = round;
+        this.sinceLateAnswer = new Timeout(round);
         this.witnesses = Math.max(MIN_WITNESSES, nodes / NODES_PER_WITNESS);
-        this.starvedFactor = inheritedFactor;
-        this.starvedUntil = inheritedFactor > 1 ? MIN_MEMORY_ROUNDS : -MAX_MEMORY_ROUNDS;
+        this.starvedFactor = inherited.patience();
+        this.starvedUntil = starvedFactor > 1 ? MIN_MEMORY_ROUNDS : -MAX_MEMORY_ROUNDS;
     }
 
-    /** Returns how many times longer than usual to wait for a node. */
+    /** Returns for how many rounds a node may be silent. */
+    int rounds() {
+        boolean steady = round.getAsLong() >= MIN_MEMORY_ROUNDS && !sinceLateAnswer.isWithin(STEADY_AFTER_ROUNDS);
+        return (steady && starvedFactor == 1 ? STEADY_ROUNDS : ORDINARY_ROUNDS) * factor();
+    }
+
+    /** Returns how many times longer than usual to wait, because the cluster is starved or may be. */
     int factor() {
         return Math.max(starvedFactor, manySilent ? 2 : 1);
     }
 
     Directive.Starvation describe() {
         List<Directive.Silence> signs = lastSilences.entrySet().stream()
-                .filter(last -> starvedFactor == 1 && round - last.getValue().endRound() < MIN_MEMORY_ROUNDS)
+                .filter(last -> starvedFactor == 1 && age(last.getValue()) < MIN_MEMORY_ROUNDS)
                 .map(last ->
-                        new Directive.Silence(last.getKey(), last.getValue().rounds(), (int)
-                                (round - last.getValue().endRound())))
+                        new Directive.Silence(last.getKey(), last.getValue().rounds(), (int) age(last.getValue())))
                 .toList();
         return new Directive.Starvation(factor(), signs);
     }
 
     /** Takes in for how many rounds each node that is not given up has been silent. */
     void startRound(IntStream silentRounds) {
-        round++;
         manySilent = silentRounds.filter(rounds -> factorFor(rounds) > 1).count() >= witnesses;
-        if (round > starvedUntil) {
+        if (round.getAsLong() > starvedUntil) {
             starvedFactor = 1;
         }
     }
 
     /** Notes that a process, which may be the coordinator's own, runs again. */
     void noteAnswer(int node, int silentRounds) {
-        if (factorFor(silentRounds) == 1 || silentRounds > factor() * Roster.DOWN_AFTER_ROUNDS + MAX_EXTRA_ROUNDS) {
+        if (silentRounds < LATE_ROUNDS || silentRounds > factor() * ORDINARY_ROUNDS + MAX_EXTRA_ROUNDS) {
             return;
         }
-        lastSilences.put(node, new Silence(silentRounds, round));
-        // The longer that starvation has lasted, the longer it is remembered. So one hiccup is soon forgotten.
-        starvedSince = round > starvedUntil + MIN_MEMORY_ROUNDS ? round : starvedSince;
-        long memory = Math.min(MIN_MEMORY_ROUNDS + 2 * (round - starvedSince), MAX_MEMORY_ROUNDS);
+        sinceLateAnswer.restart();
+        if (factorFor(silentRounds) > 1) {
+            lastSilences.put(node, new Silence(silentRounds, round.getAsLong()));
+            weighSilences();
+        }
+    }
+
+    /** The longer that starvation has lasted, the longer it is remembered. So one hiccup is soon forgotten. */
+    private void weighSilences() {
+        long now = round.getAsLong();
+        starvedSince = now > starvedUntil + MIN_MEMORY_ROUNDS ? now : starvedSince;
+        long memory = Math.min(MIN_MEMORY_ROUNDS + 2 * (now - starvedSince), MAX_MEMORY_ROUNDS);
         int[] recent = lastSilences.values().stream()
-                .filter(silence -> round - silence.endRound() < memory)
+                .filter(silence -> age(silence) < memory)
                 .mapToInt(Silence::rounds)
                 .sorted()
                 .toArray();
         if (recent.length >= witnesses) {
             starvedFactor = Math.max(starvedFactor, factorFor(recent[recent.length - witnesses]));
-            starvedUntil = round + memory;
+            starvedUntil = now + memory;
         }
+    }
+
+    private long age(Silence silence) {
+        return round.getAsLong() - silence.endRound();
     }
 
     /** Returns the factor that waits out a silence twice as long. */
     private static int factorFor(int silentRounds) {
-        return Math.clamp(Math.ceilDiv(2 * silentRounds, Roster.DOWN_AFTER_ROUNDS), 1, MAX_FACTOR);
+        return Math.clamp(Math.ceilDiv(2 * silentRounds, ORDINARY_ROUNDS), 1, MAX_FACTOR);
     }
 }

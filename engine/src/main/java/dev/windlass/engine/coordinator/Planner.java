@@ -1,11 +1,11 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
-import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,26 +17,22 @@ final class Planner {
     private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
     private static final long FIRST_RETRY_MILLIS = 500;
     private static final long MAX_RETRY_MILLIS = 10_000;
-    private static final long NEVER = Long.MAX_VALUE;
 
     private final NodeContext node;
-    private final Fibers fibers;
     private final Roster roster;
-    private final SlowNodes slowNodes;
     private final Membership membership;
+    private final Backoff retries;
     private boolean hasPlanned;
     private boolean cancelled;
     private long cancelledEpoch;
     private String failure = "";
-    private long retryMillis = FIRST_RETRY_MILLIS;
-    private long retryAt = NEVER;
+    private boolean awaitsRetry;
 
-    Planner(NodeContext node, Roster roster, SlowNodes slowNodes) {
+    Planner(NodeContext node, Roster roster, Membership membership) {
         this.node = node;
-        this.fibers = node.fibers();
         this.roster = roster;
-        this.slowNodes = slowNodes;
-        this.membership = new Membership(fibers, roster, slowNodes);
+        this.membership = membership;
+        this.retries = new Backoff(node.fibers()::now, FIRST_RETRY_MILLIS, MAX_RETRY_MILLIS, Backoff.NEVER_FORGETS);
     }
 
     /** Tells whether the stored plan is this coordinator's own. */
@@ -50,7 +46,7 @@ final class Planner {
     }
 
     boolean awaitsRetry() {
-        return retryAt != NEVER;
+        return awaitsRetry;
     }
 
     boolean isCancelled() {
@@ -61,7 +57,8 @@ final class Planner {
     void setCancelled(boolean wanted, Plan running) {
         if (wanted && !cancelled) {
             cancelledEpoch = running.epoch();
-            retryAt = fibers.now();
+            awaitsRetry = true;
+            retries.reset();
         }
         cancelled = wanted;
     }
@@ -86,7 +83,7 @@ final class Planner {
                     .findFirst()
                     .ifPresent(this::noteFailure);
         }
-        boolean renew = !hasPlanned || fibers.now() >= retryAt || membership.isTimeToEvenOut(plan, lull);
+        boolean renew = !hasPlanned || (awaitsRetry && !retries.isWaiting()) || membership.isTimeToEvenOut(plan, lull);
         return membership
                 .choose(plan, lull)
                 .filter(members -> renew || !members.equals(plan.members()))
@@ -102,28 +99,26 @@ final class Planner {
     /** Notes that a new plan has been stored. */
     void noteReplanned(Control before, Control after) {
         hasPlanned = true;
-        retryAt = NEVER;
+        awaitsRetry = false;
         membership.noteReplanned(before.plan(), after.plan());
         LOG.info(
-                "Epoch {}: {} of {} nodes work on from window {}; down: {}; slow: {}; unreachable: {}; patience: {}",
+                "Epoch {}: {} of {} nodes work on from window {}; down: {}; lacking: [{}]; patience: {} rounds",
                 after.plan().epoch(),
                 after.plan().members().size(),
                 roster.lineup().count(),
                 after.published() + 1,
                 roster.nodes().filter(roster::isDown).boxed().toList(),
-                roster.nodes().filter(slowNodes::isSlow).boxed().toList(),
                 roster.nodes()
-                        .filter(other -> roster.live(other).isPresent())
-                        .flatMap(other -> Arrays.stream(roster.unreachableFrom(other)))
-                        .distinct()
-                        .boxed()
-                        .toList(),
-                roster.patience().factor());
+                        .filter(other -> !roster.isDown(other)
+                                && !roster.health(other).lacks().isEmpty())
+                        .mapToObj(other -> other + " " + roster.health(other).lacks())
+                        .collect(Collectors.joining(", ")),
+                roster.patience().rounds());
     }
 
     void noteCommitted() {
         failure = "";
-        retryMillis = FIRST_RETRY_MILLIS;
+        retries.reset();
     }
 
     /** Ends the attempt as if a member had reported the failure. */
@@ -136,7 +131,7 @@ final class Planner {
 
     private void noteFailure(String cause) {
         failure = cause;
-        retryAt = fibers.now() + retryMillis;
-        retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+        awaitsRetry = true;
+        retries.fail();
     }
 }

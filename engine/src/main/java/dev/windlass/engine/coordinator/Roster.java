@@ -1,45 +1,43 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.health.Health;
+import dev.windlass.engine.health.NodeHealth;
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What each node last reported, and whether it still answers.
+ * What each node last reported, and its {@link Health}.
  *
  * <p>Silence is counted in rounds of directives and not in time, so a pause of the coordinator condemns nobody.
  */
 final class Roster {
-    /** With rounds of 250 ms, a node is given up after 2 s, times the {@link Patience}. */
-    static final int DOWN_AFTER_ROUNDS = 8;
+    /** The previous coordinator has been silent for long already. */
+    private static final int ROUNDS_LEFT_TO_PREDECESSOR = 1;
 
-    /** The previous coordinator has been silent for a whole lease already. */
-    private static final int ROUNDS_LEFT_TO_PREDECESSOR = 2;
-
-    private final Fibers fibers;
+    private final LongSupplier millis;
     private final List<Entry> entries = new ArrayList<>();
     private final int predecessor;
     private final Patience patience;
+    private final Timeout sinceNewcomer = Timeout.started(this::round);
     private Lineup lineup;
     private long round;
-    private long lastFirstReportRound;
 
-    Roster(Fibers fibers, Lineup lineup, int predecessor, Patience patience) {
+    Roster(LongSupplier millis, Lineup lineup, int predecessor, Directive.Starvation inherited) {
+        this.millis = millis;
         this.predecessor = predecessor;
-        this.patience = patience;
-        this.fibers = fibers;
+        this.patience = new Patience(this::round, lineup.count(), inherited);
         follow(lineup);
-        if (predecessor >= 0) {
-            entry(predecessor).silentRounds = DOWN_AFTER_ROUNDS - ROUNDS_LEFT_TO_PREDECESSOR;
-        }
     }
 
     /** Goes on with other nodes. A new one has as long to answer as any, and one that is not among them is down. */
@@ -57,44 +55,47 @@ final class Roster {
         Entry entry = entry(node);
         Report last = entry.report;
         // Only a newer echo shows that directives get through, and not just reports.
-        if (last == null || report.echo() > last.echo()) {
-            if (last == null ? node == predecessor : last.incarnation() == report.incarnation()) {
-                patience.noteAnswer(node, entry.silentRounds);
+        if (report.echo() >= entry.nextEcho) {
+            if (last == null && node == predecessor) {
+                patience.noteAnswer(node, Patience.ORDINARY_ROUNDS + entry.health.silentRounds());
+            } else if (last != null && last.incarnation() == report.incarnation()) {
+                patience.noteAnswer(node, entry.health.silentRounds());
             }
-            entry.silentRounds = 0;
-            entry.down = false;
-            entry.heardAt = fibers.now();
-        } else if (report.incarnation() != last.incarnation() || report.sequence() <= last.sequence()) {
+            entry.health.noteAnswer();
+            entry.nextEcho = report.echo() + 1;
+            entry.heardAt = millis.getAsLong();
+        } else if (last == null || report.incarnation() != last.incarnation() || report.sequence() <= last.sequence()) {
             return;
         }
         if (last == null) {
-            lastFirstReportRound = round;
+            sinceNewcomer.restart();
         }
         entry.report = report;
-        entry.clockOffset = report.wallMillis() - fibers.now();
+        entry.clockOffset = report.wallMillis() - millis.getAsLong();
     }
 
+    /** Gives a node up until it echoes the given sequence or a later one, since its last words may still be on their way. */
+    void noteCrash(int node, long nextSequence) {
+        entry(node).health.noteCrash();
+        entry(node).nextEcho = nextSequence;
+    }
+
+    /** Gives up the nodes that have been silent for too long. */
     void startRound() {
         round++;
-        List<Entry> listed = nodes().mapToObj(this::entry).toList();
-        patience.startRound(listed.stream().filter(entry -> !entry.down).mapToInt(entry -> entry.silentRounds + 1));
-        long troubled = listed.stream()
-                .filter(entry -> !entry.down && entry.isTroubled())
-                .count();
-        for (Entry entry : listed) {
-            entry.silentRounds++;
-            // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.
-            boolean unmet = entry.report == null && (predecessor < 0 || !entry.equals(entry(predecessor)));
-            long silentRounds = unmet ? Math.min(entry.silentRounds, roundsWithoutNewcomer() + 1) : entry.silentRounds;
-            entry.down |= silentRounds > (long) DOWN_AFTER_ROUNDS * patience.factor();
-            entry.complainingRounds =
-                    entry.report == null || entry.report.unreachable().length == 0 ? 0 : entry.complainingRounds + 1;
-            if (!entry.isTroubled()) {
-                entry.roundsAloneInTrouble = 0;
-            } else if (troubled == 1) {
-                entry.roundsAloneInTrouble++;
+        patience.startRound(nodes().filter(node -> !isDown(node)).map(this::silentRounds));
+        int limit = patience.rounds();
+        nodes().forEach(node -> {
+            NodeHealth health = health(node);
+            if (health.state() != Health.UNKNOWN) {
+                health.judgeSilence(limit);
+            } else if (node == predecessor) {
+                health.judgeSilence(limit - Patience.ORDINARY_ROUNDS + ROUNDS_LEFT_TO_PREDECESSOR);
+            } else if (sinceNewcomer.hasReached(limit)) {
+                // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.
+                health.judgeSilence(limit);
             }
-        }
+        });
     }
 
     long round() {
@@ -103,15 +104,19 @@ final class Roster {
 
     /** Returns for how many rounds no node has shown up that this coordinator had not heard before. */
     long roundsWithoutNewcomer() {
-        return round - lastFirstReportRound;
+        return sinceNewcomer.elapsed();
     }
 
     IntStream nodes() {
         return lineup.nodes();
     }
 
+    NodeHealth health(int node) {
+        return entry(node).health;
+    }
+
     boolean isDown(int node) {
-        return !lineup.contains(node) || entry(node).down;
+        return !lineup.contains(node) || health(node).state() == Health.DOWN;
     }
 
     /** Returns the last report of a node that is not down. */
@@ -148,7 +153,7 @@ final class Roster {
     }
 
     int silentRounds(int node) {
-        return entry(node).silentRounds;
+        return health(node).silentRounds();
     }
 
     long heardAt(int node) {
@@ -157,18 +162,6 @@ final class Roster {
 
     Patience patience() {
         return patience;
-    }
-
-    /** Returns the nodes that a live node cannot reach, once it has tried for as long as patience asks. */
-    int[] unreachableFrom(int node) {
-        return entry(node).complainingRounds >= DOWN_AFTER_ROUNDS * (patience.factor() - 1)
-                ? live(node).orElseThrow().unreachable()
-                : new int[0];
-    }
-
-    /** Leaves out the rounds in which others could not use storage either, since one of them must recover last. */
-    int roundsAloneInTrouble(int node) {
-        return entry(node).roundsAloneInTrouble;
     }
 
     boolean hearsMajorityOfVoters() {
@@ -188,34 +181,30 @@ final class Roster {
                 .sorted()
                 .toArray();
         return hearsMajorityOfVoters()
-                ? OptionalLong.of(fibers.now() + offsets[(offsets.length - 1) / 2])
+                ? OptionalLong.of(millis.getAsLong() + offsets[(offsets.length - 1) / 2])
                 : OptionalLong.empty();
     }
 
     private Entry entry(int node) {
         while (entries.size() <= node) {
-            entries.add(new Entry(fibers.now()));
+            entries.add(new Entry(new NodeHealth(this::round), millis.getAsLong()));
         }
         return entries.get(node);
     }
 
     private static final class Entry {
+        final NodeHealth health;
+
         @Nullable
         Report report;
 
+        long nextEcho;
         long heardAt;
         long clockOffset;
-        int silentRounds;
-        int roundsAloneInTrouble;
-        int complainingRounds;
-        boolean down;
 
-        Entry(long heardAt) {
+        Entry(NodeHealth health, long heardAt) {
+            this.health = health;
             this.heardAt = heardAt;
-        }
-
-        boolean isTroubled() {
-            return report != null && !report.trouble().isEmpty();
         }
     }
 }

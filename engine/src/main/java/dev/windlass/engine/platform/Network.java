@@ -1,5 +1,7 @@
 package dev.windlass.engine.platform;
 
+import java.util.function.IntConsumer;
+
 /**
  * Carries frames between nodes, which are numbered from 0.
  *
@@ -14,6 +16,13 @@ public interface Network {
 
     /** Sets the one receiver of this node's frames. Frames that arrive before this call are lost. */
     void listen(Receiver receiver);
+
+    /**
+     * Sets who is told of a node that seems to have crashed: a connection to it has ended, and its machine refuses a new
+     * one. That is never proof, since a firewall or a proxy can do the same, and many a crash goes untold. The watcher
+     * returns quickly.
+     */
+    void watchCrashes(IntConsumer watcher);
 
     /** Frames in one lane never queue behind frames in the other. */
     enum Lane {

@@ -73,6 +73,8 @@ public final class Router {
             if (!view.isInContact()) {
                 throw EngineException.unavailable("This node is not in contact with a coordinator");
             }
+            long term = view.term();
+            long epoch = view.plan().epoch();
             try {
                 return attempt.get();
             } catch (EngineException e) {
@@ -80,7 +82,7 @@ public final class Router {
                     throw e;
                 }
             }
-            fibers.sleep(PAUSE_MILLIS);
+            view.changed().await(() -> view.term() != term || view.plan().epoch() != epoch, PAUSE_MILLIS);
         }
     }
 }

@@ -10,13 +10,13 @@ import java.util.concurrent.atomic.AtomicInteger;
  * call on them is slow, so an idle cluster sends nothing.
  */
 final class Reachability {
-    private static final long PING_MILLIS = 500;
+    private static final long PING_MILLIS = 250;
 
     /** Counting pings and not time means that a pause of this node accuses nobody. */
-    private static final int UNREACHABLE_AFTER_PINGS = 6;
+    private static final int UNREACHABLE_AFTER_PINGS = 5;
 
     /** Soon enough to refuse a client before it gives up, and later than the coordinator notices a node that is down. */
-    private static final int SILENT_AFTER_PINGS = 4;
+    private static final int SILENT_AFTER_PINGS = 8;
 
     private final Fibers fibers;
     private final Map<Integer, AtomicInteger> unansweredPings = new TreeMap<>();

@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** Notices and calls between nodes. Either may be lost. Those from a node to itself skip the network and the codec. */
 public final class Rpc {
@@ -27,9 +28,13 @@ public final class Rpc {
     private final Fibers fibers;
     private final Network network;
     private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
-    private final Map<Long, CompletableFuture<Record>> openCalls = new ConcurrentHashMap<>();
+    private final Map<Long, OpenCall> openCalls = new ConcurrentHashMap<>();
     private final Reachability reachability;
+    private IntConsumer pulseWatcher = _ -> {};
+    private IntConsumer crashWatcher = _ -> {};
     private long nextCall;
+
+    private record OpenCall(int node, CompletableFuture<Record> answer) {}
 
     /** {@code firstCall} is random, so that an answer to an earlier process on this node matches no call. */
     public Rpc(int self, Fibers fibers, Network network, long firstCall) {
@@ -38,12 +43,31 @@ public final class Rpc {
         this.network = network;
         this.nextCall = firstCall;
         this.reachability = new Reachability(fibers);
-        serveNotices(Reachability.Ping.class, (sender, _) -> tell(sender, new Reachability.Pong()));
-        serveNotices(Reachability.Pong.class, (sender, _) -> reachability.heardFrom(sender));
+        // Answered on the network's thread, so that no work on the fibers makes this process look dead.
+        addRoute(new Route(
+                Reachability.Ping.class,
+                Request.Done.class,
+                Runnable::run,
+                (sender, _) -> tell(sender, new Reachability.Pong())));
+        serveNotices(Reachability.Pong.class, (sender, _) -> {
+            reachability.heardFrom(sender);
+            pulseWatcher.accept(sender);
+        });
+    }
+
+    /** Sets who is told, on a fiber, of each answer to a {@link #ping}. */
+    public void onPulse(IntConsumer watcher) {
+        pulseWatcher = watcher;
+    }
+
+    /** Sets who is told, on a fiber, of each node that {@linkplain Network#watchCrashes seems to have crashed}. */
+    public void onCrash(IntConsumer watcher) {
+        crashWatcher = watcher;
     }
 
     /** Starts receiving. All handlers must be in place. */
     public void listen() {
+        network.watchCrashes(node -> fibers.spawn(() -> noteCrash(node)));
         network.listen((sender, frame) ->
                 Envelope.decode(frame, this::bodyClass).ifPresent(envelope -> receive(sender, envelope)));
     }
@@ -104,7 +128,7 @@ public final class Rpc {
         long call = nextCall++;
         long start = fibers.now();
         CompletableFuture<Record> answer = new CompletableFuture<>();
-        openCalls.put(call, answer);
+        openCalls.put(call, new OpenCall(node, answer));
         try {
             send(
                     node,
@@ -113,10 +137,10 @@ public final class Rpc {
             while (!fibers.awaitDone(answer, POLL_MILLIS)) {
                 long waited = fibers.now() - start;
                 if (waited >= SLOW_MILLIS && node != self) {
-                    reachability.doubt(node, () -> tell(node, new Reachability.Ping()));
+                    reachability.doubt(node, () -> ping(node));
                 }
                 if (waited >= timeoutMillis || !stillWanted.getAsBoolean()) {
-                    throw EngineException.unavailable("Node " + node + " did not answer node " + self);
+                    throw noAnswerFrom(node);
                 }
             }
             return (R) fibers.await(answer);
@@ -125,12 +149,12 @@ public final class Rpc {
         }
     }
 
-    /** Has the connections to and from a node made, if they are not there yet. */
-    public void greet(int node) {
+    /** Asks a node for a sign of life. That also makes the connections to and from it, if they are not there yet. */
+    public void ping(int node) {
         tell(node, new Reachability.Ping());
     }
 
-    /** Returns the nodes that this one has needed, and has been unable to reach for some seconds. */
+    /** Returns the nodes that this one has needed, and has been unable to reach for over a second. */
     public int[] unreachableNodes() {
         return reachability.unreachableNodes();
     }
@@ -143,6 +167,19 @@ public final class Rpc {
     /** Stops asking after nodes that are gone for good. */
     public void stopDoubting(Set<Integer> gone) {
         gone.forEach(reachability::heardFrom);
+    }
+
+    private void noteCrash(int node) {
+        for (OpenCall open : openCalls.values()) {
+            if (open.node() == node) {
+                open.answer().completeExceptionally(noAnswerFrom(node));
+            }
+        }
+        crashWatcher.accept(node);
+    }
+
+    private EngineException noAnswerFrom(int node) {
+        return EngineException.unavailable("Node " + node + " did not answer node " + self);
     }
 
     private void send(int node, Network.Lane lane, Envelope envelope) {
@@ -165,12 +202,12 @@ public final class Rpc {
             route.runner().accept(() -> route.handler().accept(sender, envelope));
             return;
         }
-        CompletableFuture<Record> answer = openCalls.get(envelope.call());
-        if (answer != null
+        OpenCall open = openCalls.get(envelope.call());
+        if (open != null
                 && envelope.body() instanceof Envelope.Refusal(EngineException.Reason reason, String message)) {
-            answer.completeExceptionally(new EngineException(reason, message));
-        } else if (answer != null) {
-            answer.complete(envelope.body());
+            open.answer().completeExceptionally(new EngineException(reason, message));
+        } else if (open != null) {
+            open.answer().complete(envelope.body());
         }
     }
 

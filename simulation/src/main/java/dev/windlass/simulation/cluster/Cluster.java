@@ -43,6 +43,14 @@ public final class Cluster {
         }
     }
 
+    /** Kills a node's process on a machine that goes on, and so tells the others. A bare kill is as silent as a power cut. */
+    public void crash(int node) {
+        if (process(node).isAlive()) {
+            process(node).kill();
+            site.refuseConnections(nodes(), node);
+        }
+    }
+
     public NodeProcess process(int node) {
         return site.topology().machine(node).process();
     }

@@ -2,6 +2,7 @@ package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Network;
 import dev.windlass.simulation.world.NodeProcess;
+import java.util.function.IntConsumer;
 
 /** One process's end of the {@link Wires}. */
 record SimNetwork(Site site, NodeProcess process) implements Network {
@@ -18,5 +19,10 @@ record SimNetwork(Site site, NodeProcess process) implements Network {
     @Override
     public void listen(Receiver receiver) {
         site.wires().plugIn(process, receiver);
+    }
+
+    @Override
+    public void watchCrashes(IntConsumer watcher) {
+        site.wires().watchCrashes(process, watcher);
     }
 }

@@ -6,6 +6,7 @@ import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;
 import java.util.Arrays;
+import java.util.List;
 
 /** All that the nodes of one cluster share: machines, a network and the two stores. */
 public final class Site {
@@ -72,6 +73,11 @@ public final class Site {
             int node = each;
             world.after(1_000 * world.random().nextLong(maxDelayMillis + 1), () -> heardLineups[node] = lineup);
         }
+    }
+
+    /** Breaks some nodes' connections to another, and refuses their next, as a crash does or a firewall may. */
+    public void refuseConnections(List<Integer> from, int to) {
+        from.forEach(node -> wires.refuse(node, to));
     }
 
     public void setWeather(Weather weather) {

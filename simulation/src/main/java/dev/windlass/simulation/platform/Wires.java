@@ -8,6 +8,7 @@ import dev.windlass.simulation.world.World;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /** Carries frames between machines. Each takes a random time, so that frames overtake each other even in calm. */
 final class Wires {
@@ -19,11 +20,16 @@ final class Wires {
     /** A connection may outlive a cut, and then delivers old frames, perhaps to a process that has started since. */
     private static final double OUTLIVES_CUT_CHANCE = 0.3;
 
+    private static final int MAX_REFUSAL_MICROS = 30_000;
+
     private record Listener(NodeProcess process, Receiver receiver) {}
+
+    private record Watcher(NodeProcess process, IntConsumer ofCrashes) {}
 
     private final World world;
     private final Topology topology;
     private final Map<Integer, Listener> listeners = new HashMap<>();
+    private final Map<Integer, Watcher> watchers = new HashMap<>();
 
     Wires(World world, Topology topology) {
         this.world = world;
@@ -32,6 +38,18 @@ final class Wires {
 
     void plugIn(NodeProcess process, Receiver receiver) {
         listeners.put(process.node(), new Listener(process, receiver));
+    }
+
+    void watchCrashes(NodeProcess process, IntConsumer watcher) {
+        watchers.put(process.node(), new Watcher(process, watcher));
+    }
+
+    /** Lets one node find that another refuses connections, unless the way there or back is cut. */
+    void refuse(int from, int to) {
+        Watcher watcher = watchers.get(from);
+        if (watcher != null && from != to && topology.isOpen(from, to) && topology.isOpen(to, from)) {
+            watcher.process.after(world.random().nextInt(MAX_REFUSAL_MICROS), () -> watcher.ofCrashes.accept(to));
+        }
     }
 
     void carry(int from, int to, Lane lane, byte[] frame, Weather weather) {

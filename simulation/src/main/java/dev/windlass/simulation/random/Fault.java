@@ -2,6 +2,7 @@ package dev.windlass.simulation.random;
 
 /** The kinds of fault that the {@link Nemesis} inflicts. */
 enum Fault {
+    /** A process ends, with or without its machine telling the others. */
     KILL,
     KILL_ALL,
     PAUSE,
@@ -13,6 +14,8 @@ enum Fault {
     /** One node is not heard, or does not hear. */
     ONE_WAY_CUT,
     BROKEN_LINK,
+    /** A firewall refuses some nodes' connections to one that runs on, so that they take it for crashed. */
+    FIREWALL,
     SLOW_NODE,
     CLOCK_JUMP,
     FULL_DISK,

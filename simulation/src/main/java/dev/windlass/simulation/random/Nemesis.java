@@ -29,6 +29,7 @@ final class Nemesis {
             Fault.FLAP,
             Fault.ONE_WAY_CUT,
             Fault.BROKEN_LINK,
+            Fault.FIREWALL,
             Fault.SLOW_NODE,
             Fault.FULL_DISK);
 
@@ -181,6 +182,7 @@ final class Nemesis {
             case ONE_WAY_CUT ->
                 world.chance(0.5) ? cut(victim, cluster.nodes(), false) : cut(cluster.nodes(), victim, false);
             case BROKEN_LINK -> cut(victim, List.of(cluster.anyNode()), world.chance(0.5));
+            case FIREWALL -> firewall(node);
             case SLOW_NODE -> {
                 machine.setSlowdown(world.pick(List.of(10, 100, 500)));
                 yield () -> machine.setSlowdown(1);
@@ -199,8 +201,19 @@ final class Nemesis {
     }
 
     private Runnable kill(List<Integer> nodes) {
-        nodes.forEach(node -> cluster.process(node).kill());
+        if (world.chance(0.5)) {
+            world.logFault("  with the power");
+            nodes.forEach(node -> cluster.process(node).kill());
+        } else {
+            nodes.forEach(cluster::crash);
+        }
         return () -> nodes.forEach(cluster::start);
+    }
+
+    private Runnable firewall(int node) {
+        List<Integer> refused = world.chance(0.5) ? cluster.nodes() : List.of(cluster.anyNode());
+        cluster.site().refuseConnections(refused, node);
+        return cut(refused, List.of(node), world.chance(0.5));
     }
 
     private static Runnable pause(NodeProcess process) {

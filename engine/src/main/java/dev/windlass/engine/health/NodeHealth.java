@@ -1,0 +1,101 @@
+package dev.windlass.engine.health;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** One node's {@link Health}, and the time-outs that turn what is seen of it into events. Time is counted in rounds. */
+public final class NodeHealth {
+    /** A process that shows a pulse is busy and not gone, so its reports are awaited this many times as long. */
+    private static final int BUSY_FACTOR = 4;
+
+    private static final int FIRST_REST_ROUNDS = 4;
+    private static final int MAX_REST_ROUNDS = 128;
+    private static final int FORGIVEN_AFTER_ROUNDS = 240;
+
+    private final LongSupplier round;
+    private final Timeout sinceAnswer;
+    private final Timeout sincePulse;
+    private final Backoff rest;
+    private final Map<Lack, Timeout> lacking = new EnumMap<>(Lack.class);
+    private Health state = Health.UNKNOWN;
+
+    public NodeHealth(LongSupplier round) {
+        this.round = round;
+        this.sinceAnswer = Timeout.started(round);
+        this.sincePulse = Timeout.started(round);
+        this.rest = new Backoff(round, FIRST_REST_ROUNDS, MAX_REST_ROUNDS, FORGIVEN_AFTER_ROUNDS);
+    }
+
+    public Health state() {
+        return state;
+    }
+
+    /** Returns how many rounds have begun since its last answer. */
+    public int silentRounds() {
+        return (int) Math.min(sinceAnswer.elapsed(), Integer.MAX_VALUE);
+    }
+
+    /** Returns what it was last found to lack, even if it has fallen silent since. */
+    public Set<Lack> lacks() {
+        return lacking.keySet();
+    }
+
+    public void noteAnswer() {
+        sinceAnswer.restart();
+        sincePulse.restart();
+        apply(Health.Event.ANSWERED);
+    }
+
+    /** Notes that its process runs and can be reached, which says nothing about its work. */
+    public void notePulse() {
+        sincePulse.restart();
+    }
+
+    public void noteCrash() {
+        apply(Health.Event.LOST);
+    }
+
+    /** Notes that a plan has left it out. It rests for longer each time that this happens soon after the last. */
+    public void noteDropped() {
+        rest.fail();
+        if (state.getsWork()) {
+            apply(Health.Event.WELL);
+        }
+    }
+
+    /** Gives it up if it has been silent for more than so many rounds. */
+    public void judgeSilence(long limit) {
+        if (sincePulse.elapsed() > limit || sinceAnswer.elapsed() > BUSY_FACTOR * limit) {
+            apply(Health.Event.LOST);
+        }
+    }
+
+    /**
+     * Takes in what it lacks now.
+     *
+     * @param doesHarm whether a lack does harm just now; its time runs only while it does so without a break
+     * @param tolerance for how many rounds a lack is borne with
+     */
+    public void judgeLacks(Set<Lack> lacks, Predicate<Lack> doesHarm, ToLongFunction<Lack> tolerance) {
+        lacking.keySet().retainAll(lacks);
+        boolean tooLong = false;
+        for (Lack lack : lacks) {
+            Timeout harm = lacking.computeIfAbsent(lack, _ -> new Timeout(round));
+            harm.runWhile(doesHarm.test(lack));
+            tooLong |= harm.hasReached(tolerance.applyAsLong(lack));
+        }
+        if (lacks.isEmpty()) {
+            apply(rest.isWaiting() ? Health.Event.WELL : Health.Event.RESTED);
+        } else {
+            apply(tooLong ? Health.Event.LACKED_TOO_LONG : Health.Event.LACKING);
+        }
+    }
+
+    private void apply(Health.Event event) {
+        state = state.after(event);
+    }
+}
