@@ -12,6 +12,8 @@ public final class EngineException extends RuntimeException {
         KEY_REUSED,
         /** The call needs the manual clock. */
         WRONG_CLOCK,
+        /** The time is too far in the future to be meant. */
+        TOO_FAR_AHEAD,
         /** The cluster is not new, or does not fit the backup. */
         CANNOT_RESTORE,
         NOT_PUBLISHED,

@@ -15,6 +15,7 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -191,6 +192,15 @@ final class Coordinator {
         if (!awaitEchoes(herald.probe())) {
             throw EngineException.unavailable("Not every node has heard of the change yet");
         }
+    }
+
+    /** Returns a report from every member, made after this call and with all its input restored. */
+    List<Report> freshReports() {
+        awaitAllInformed();
+        return roster.allCurrent(cell.value().plan())
+                .filter(reports ->
+                        reports.stream().allMatch(report -> report.input().accepting()))
+                .orElseThrow(() -> EngineException.unavailable("Partitions are being moved or restored"));
     }
 
     private boolean holdsLease() {

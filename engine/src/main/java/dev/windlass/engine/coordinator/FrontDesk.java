@@ -17,10 +17,12 @@ import java.util.function.UnaryOperator;
 final class FrontDesk {
     private final EngineSettings settings;
     private final Supplier<Coordinator> coordinator;
+    private final TimeLimit limit;
 
     private FrontDesk(EngineSettings settings, Supplier<Coordinator> coordinator) {
         this.settings = settings;
         this.coordinator = coordinator;
+        this.limit = new TimeLimit(settings);
     }
 
     /** {@code coordinator} throws {@link EngineException} while this node is not the coordinator. */
@@ -75,6 +77,7 @@ final class FrontDesk {
                     EngineException.Reason.WRONG_CLOCK,
                     "The cluster is on the wall clock, which moves the watermark itself");
         }
+        limit.require("watermark", time, current);
         long below = Math.min(settings.windowOf(time), EngineSettings.LAST_WINDOW + 1);
         long calledAt = current.clusterTime();
         current.propose(
@@ -103,6 +106,7 @@ final class FrontDesk {
     }
 
     private Request.Done hold(CoordinatorCalls.Hold request) {
+        limit.require("hold", request.time(), coordinator.get());
         Holds.Hold hold = new Holds.Hold(request.name(), settings.windowOf(request.time()), request.ttlMillis());
         Request.Done done = changeHolds(holds -> holds.with(hold));
         coordinator.get().readControl().holds().requireHas(hold.name());

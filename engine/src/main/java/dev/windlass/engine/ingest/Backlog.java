@@ -30,6 +30,7 @@ public final class Backlog {
     private final Queue<Entry> bundles =
             new PriorityQueue<>(Comparator.comparingLong(entry -> entry.part().firstWindow()));
     private long droppedThrough = Long.MIN_VALUE;
+    private long lastWindow = Long.MIN_VALUE;
     private long entered;
     private long bytes;
 
@@ -85,6 +86,11 @@ public final class Backlog {
         return counts(windows, count);
     }
 
+    /** Returns the latest window that has had input here. */
+    public long lastWindow() {
+        return lastWindow;
+    }
+
     long firstWindow() {
         return windows.isEmpty() ? Long.MAX_VALUE : windows.firstKey();
     }
@@ -103,6 +109,7 @@ public final class Backlog {
         if (part.lastWindow() <= droppedThrough) {
             return;
         }
+        lastWindow = Math.max(lastWindow, part.lastWindow());
         if (part.isBundle()) {
             bundles.add(entry);
             bytes += bytesOf(List.of(part));

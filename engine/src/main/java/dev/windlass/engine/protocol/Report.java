@@ -52,6 +52,7 @@ public record Report(
      * @param sealedBelow earlier windows are closed here, and all their input is logged and counted
      * @param waiting the first of those that have input here and are not published
      * @param firstOpen what it has logged so far for the first open window
+     * @param lastWindow no unpublished window after this one has input here
      */
     public record Input(
             boolean accepting,
@@ -59,6 +60,7 @@ public record Report(
             long sealedBelow,
             List<WindowCount> waiting,
             WindowCount firstOpen,
+            long lastWindow,
             long backlogBytes) {
         /** Returns the window before which {@link #waiting} leaves none out. */
         public long listedBelow() {

@@ -12,6 +12,7 @@ import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.WindowCount;
 import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.state.CarriedState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -123,6 +124,7 @@ final class OwnedPartitions {
                         logs.stream()
                                 .mapToLong(log -> log.backlog().records(firstOpen))
                                 .sum()),
+                logs.stream().mapToLong(log -> log.backlog().lastWindow()).reduce(CarriedState.NO_WINDOW, Math::max),
                 admission.backlogBytes());
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.engine.wire.StoredFormat;
@@ -35,6 +36,19 @@ class ControlTest {
         assertThat(saved.withShape(SHAPE).cut()).isEqualTo(CUT);
         assertThat(saved.withShape(gained).cut()).isNull();
         assertThat(saved.withShape(gained).plan().shape()).isEqualTo(gained);
+    }
+
+    @Test
+    void aRecordOfFormat2KeepsItsLoopAndTakesItsLastWindowToHaveHadInput() {
+        History history = History.EMPTY.with(new Commit(0, 41, 0, 0, List.of(), 0, 0, 0));
+        Watermark watermark = new Watermark(ClockMode.MANUAL, 42, List.of());
+        byte[] stored = new StoredFormat<>("control record", Control.Format2.class, 2)
+                .encode(new Control.Format2(7, 0, 0, 0, Plan.none(SHAPE), watermark, history, CUT, Holds.NONE, null));
+
+        Control control = Control.FORMAT.decode(stored);
+
+        assertThat(control.cut()).isEqualTo(CUT);
+        assertThat(control.lastWithInput()).isEqualTo(41);
     }
 
     @Test

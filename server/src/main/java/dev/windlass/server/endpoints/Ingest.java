@@ -13,6 +13,7 @@ import dev.windlass.server.links.Batch;
 import dev.windlass.server.links.Encoding;
 import dev.windlass.server.links.RecordBodies;
 import dev.windlass.server.lists.AccountFilter;
+import dev.windlass.server.text.DateRange;
 import dev.windlass.server.text.Times;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -48,7 +49,8 @@ record Ingest(Backend backend) {
             throws InterruptedException {
         String key = call.header(KEY_HEADER, Ingest::checkKey)
                 .orElseGet(() -> UUID.randomUUID().toString());
-        long until = call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE);
+        // A link in microseconds would let a watermark in microseconds through.
+        long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
         Engine engine = backend.engine();
 
         byte[] body = call.body(memoryFactor);

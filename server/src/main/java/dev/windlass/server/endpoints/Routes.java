@@ -170,6 +170,7 @@ public final class Routes {
 
     private static int statusFor(EngineException.Reason reason) {
         return switch (reason) {
+            case TOO_FAR_AHEAD -> 400;
             case NOT_PUBLISHED -> 404;
             case WRONG_CLOCK, CANNOT_RESTORE -> 409;
             case NO_LONGER_KEPT -> 410;

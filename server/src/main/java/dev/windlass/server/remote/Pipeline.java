@@ -3,6 +3,7 @@ package dev.windlass.server.remote;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.server.text.DateRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pipeline implements AutoCloseable {
     static final String TOO_FAR_AHEAD =
-            "its time is over a day from now. If that is meant, send it in a file with nothing from the past";
+            "its time is over a day from now. If that is meant, and before the year 10000, send it in a file with nothing from the past";
 
     /** A batch of text ids takes about a third of this while it is under way. */
     private static final long HEAP_BYTES_PER_BATCH = 32 << 20;
@@ -33,6 +34,9 @@ final class Pipeline implements AutoCloseable {
     /** Beyond this, a time in a file of history is a mistake and not a zone's offset. */
     private static final Duration MAX_AHEAD_OF_NOW = Duration.ofDays(1);
 
+    /** Well within the year by which a watermark may pass the latest accepted link. */
+    private static final Duration MAX_STEP_INTO_FUTURE = Duration.ofDays(180);
+
     private record UnderWay(long firstWindow, Future<Verdict> verdict, Consumer<Verdict> settle) {}
 
     private final WindlassClient client;
@@ -41,6 +45,7 @@ final class Pipeline implements AutoCloseable {
     private final ExecutorService senders = Executors.newCachedThreadPool();
     private CompletableFuture<?> watermarkCalls = CompletableFuture.completedFuture(null);
     private volatile long firstOpenWindow;
+    private long sentUntil;
 
     Pipeline(WindlassClient client, Status cluster) {
         this.client = client;
@@ -49,9 +54,12 @@ final class Pipeline implements AutoCloseable {
 
     /** The watermark never moves back, so one wrong year in a file of history must not drag it into the future. */
     static long lastPlausibleWindow(Status cluster, long firstWindow, long nowMillis) {
-        return cluster.isOnManualClock() && firstWindow <= cluster.windowOf(nowMillis)
+        if (!cluster.isOnManualClock()) {
+            return Long.MAX_VALUE;
+        }
+        return firstWindow <= cluster.windowOf(nowMillis)
                 ? cluster.windowOf(nowMillis + MAX_AHEAD_OF_NOW.toMillis()) + cluster.futureWindows()
-                : Long.MAX_VALUE;
+                : cluster.windowOf(DateRange.END_MILLIS - 1);
     }
 
     static long endOf(Status cluster, long window) {
@@ -67,9 +75,20 @@ final class Pipeline implements AutoCloseable {
      */
     void add(long firstWindow, long lastWindow, Function<@Nullable Long, Verdict> send, Consumer<Verdict> settle)
             throws InterruptedException {
-        followVerdicts(MAX_UNDER_WAY - 1, firstWindow);
+        long start = cluster.startOf(firstWindow);
+        boolean leaps = cluster.isOnManualClock()
+                && start > System.currentTimeMillis()
+                && start - sentUntil > MAX_STEP_INTO_FUTURE.toMillis();
+        // The watermark can follow a leap only once its links are accepted. Later batches would take their room
+        // meanwhile.
+        long openFrom = leaps ? cluster.windowOf(sentUntil) : firstWindow;
+        followVerdicts(MAX_UNDER_WAY - 1, openFrom);
         Long until = cluster.isOnManualClock() ? endOf(cluster, lastWindow) : null;
-        underWay.add(new UnderWay(firstWindow, senders.submit(() -> send.apply(until)), settle));
+        underWay.add(new UnderWay(openFrom, senders.submit(() -> send.apply(until)), settle));
+        sentUntil = Math.max(sentUntil, endOf(cluster, lastWindow));
+        if (leaps) {
+            followVerdicts(0, firstWindow);
+        }
     }
 
     /** Waits for all verdicts, and closes the windows before the given one. */

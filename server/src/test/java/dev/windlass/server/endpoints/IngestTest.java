@@ -88,6 +88,16 @@ class IngestTest extends ServedInMemory {
     }
 
     @Test
+    void untilLetsInNoTimeInMicroseconds() {
+        Answer answer = node.send(node.request("/v1/links?until=" + Long.MAX_VALUE)
+                .header("Content-Type", CSV)
+                .POST(BodyPublishers.ofString("1,2,9999-12-31T23:59:59Z\n1,2,1700000000000000")));
+
+        assertThat(answer.json())
+                .isEqualTo(parse("{\"accepted\":1,\"rejected\":[{\"index\":1,\"reason\":\"future\"}]}"));
+    }
+
+    @Test
     void aRefusedRequestAddsNothing() {
         node.links("a", "text/plain", new byte[0]).problem(415, "text/csv");
         node.links("b", BINARY, new byte[25]).problem(400, "cut");
