@@ -27,8 +27,15 @@ export function go(address) {
   }
 }
 
-export function reload() {
+function reload() {
   dispatchEvent(new HashChangeEvent('hashchange'));
+}
+
+/** Shows a change that took a while, unless its user has gone on to another view. */
+export function reloadIfIn(view) {
+  if (currentAddress().view === view) {
+    reload();
+  }
 }
 
 export function queryOf(params) {

@@ -31,9 +31,9 @@ export class Api {
     return (await this.open(path, { method, headers, body: JSON.stringify(body) })).json();
   }
 
-  /** Returns each account with its `label` and `size` in a window. An unseen account's label is null. */
+  /** Returns each account with its `label` and `size` in a window, or in the latest. An unseen account's label is null. */
   async lookUp(accounts, window) {
-    return (await this.send('POST', `v1/lookup?window=${window}`, { accounts })).results;
+    return (await this.send('POST', `v1/lookup${queryOf({ window })}`, { accounts })).results;
   }
 
   /** Returns a successful response. It asks again while the cluster says "not now", as it does during a failover. */

@@ -4,15 +4,22 @@ import { Api, pause } from './api.js';
 
 const RECONNECT_MS = 2000;
 
+/** A node sends something every 5 s, so a stream that is silent for this long is dead although it has not broken. */
+const MAX_SILENCE_MS = 15_000;
+
 /**
- * Hands the fields of each event to `onEvent` until `signal` aborts. `open(api, lastId)` starts the stream, and starts
- * it again after a break. A hidden tab lets go of its stream: a browser has only six connections to a node, and an
- * analyst has more tabs than that.
+ * Hands the fields of each event to `onEvent` until `signal` aborts. `open(api)` starts the stream, and starts it again
+ * after a break. A hidden tab lets go of its stream: a browser has only six connections to a node, and an analyst has
+ * more tabs than that.
  */
 export async function follow({ open, onEvent, onBreak = () => {}, signal = new AbortController().signal }) {
   let connection;
-  let lastId;
-  document.addEventListener('visibilitychange', () => connection?.abort(), { signal });
+  let silence;
+  function expectMore() {
+    clearTimeout(silence);
+    silence = setTimeout(() => connection.abort(new Error('This node has fallen silent.')), MAX_SILENCE_MS);
+  }
+  document.addEventListener('visibilitychange', () => connection?.abort(new Error('Catching up…')), { signal });
   while (!signal.aborted) {
     connection = new AbortController();
     if (document.hidden) {
@@ -20,34 +27,47 @@ export async function follow({ open, onEvent, onBreak = () => {}, signal = new A
       continue;
     }
     try {
-      for await (const event of eventsOf(await open(new Api(AbortSignal.any([signal, connection.signal])), lastId))) {
-        lastId = event.id ?? lastId;
+      expectMore();
+      for await (const event of eventsOf(await open(new Api(AbortSignal.any([signal, connection.signal]))))) {
+        expectMore();
         onEvent(event);
       }
     } catch (error) {
-      onBreak(error);
+      onBreak(connection.signal.reason ?? error);
     }
+    clearTimeout(silence);
     connection.abort();
     await pause(RECONNECT_MS);
   }
 }
 
-/** Calls back with the latest window's number whenever it changes. The health badge reports a broken connection. */
-export function followWindows(onWindow) {
+/** Calls back with the latest window's number whenever the node has said something, which it does every 5 s. */
+export function followWindows(onNews) {
+  let latest = -1;
+  function hear(window) {
+    latest = Number(window ?? latest);
+    onNews(latest);
+  }
   async function open(api) {
     const stream = await api.open('v1/events');
-    onWindow((await api.get('v1/status')).published ?? -1);
+    hear((await api.get('v1/status')).published);
     return stream;
   }
-  follow({ open, onEvent: ({ id }) => id !== undefined && onWindow(Number(id)) });
+  follow({ open, onEvent: ({ id }) => hear(id) });
 }
 
-async function* eventsOf(response) {
+/** Yields the fields of each event. A stream has no end, so it fails unless its reader leaves first. */
+export async function* eventsOf(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let unfinished = '';
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const events = (unfinished + chunk.value).split('\n\n');
-    unfinished = events.pop();
-    yield* events.map((event) => Object.fromEntries(event.split('\n').map((line) => line.split(/: (.*)/s))));
+  try {
+    let unfinished = '';
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      const events = (unfinished + chunk.value).split('\n\n');
+      unfinished = events.pop();
+      yield* events.map((event) => Object.fromEntries(event.split('\n').map((line) => line.split(/: (.*)/s))));
+    }
+    throw new Error('The stream has ended.');
+  } finally {
+    reader.cancel().catch(() => {});
   }
 }

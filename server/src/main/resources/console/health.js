@@ -13,9 +13,12 @@ export function healthBadge(status) {
 }
 
 export async function watchHealth(element) {
-  const api = new Api();
   while (true) {
-    if (!document.hidden) {
+    if (document.hidden) {
+      element.replaceChildren();
+    } else {
+      // A node that is paused or cut off refuses nothing, and would otherwise keep its last badge for ever.
+      const api = new Api(AbortSignal.timeout(POLL_MS));
       const failed = (problem) => badge('bad', problem.status === 401 ? 'Signed out' : 'No answer');
       element.replaceChildren(await api.get('v1/status').then(healthBadge, failed));
     }

@@ -1,20 +1,23 @@
 // Shows the view that the address names, and keeps a live one up to date.
 //
-// A view is a module that exports `title` and `render({ api, signal, params, summary })`. That resolves to its elements.
-// `readsWindow` gives it the window bar and that window's `summary`. `live` renders it again as time passes.
+// A view is a module that exports `title` and `render({ api, signal, params, summary, updateInPlace })`. That resolves to its elements.
+// `readsWindow` gives it the window bar and that window's `summary`. `live` renders it again as time passes,
+// unless it has handed `updateInPlace` a function that takes each later window's summary.
 
 import { addressOf, currentAddress, go } from './address.js';
 import { Api } from './api.js';
 import { html } from './dom.js';
 import { followWindows } from './feed.js';
+import { time } from './format.js';
 import { watchHealth } from './health.js';
+import { setDoubt } from './liveness.js';
 import * as cluster from './view-cluster.js';
 import * as hubs from './view-hubs.js';
 import * as overview from './view-overview.js';
 import * as path from './view-path.js';
 import * as ring from './view-ring.js';
 import * as watchlists from './view-watchlists.js';
-import { button, link, message } from './widgets.js';
+import { button, link, message, refill } from './widgets.js';
 import { hideWindowBar, noteLatestWindow, showWindow } from './window-bar.js';
 
 const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, cluster }));
@@ -22,26 +25,54 @@ const PROBLEM_TITLES = {
   401: 'Sign in to go on', 403: 'Not allowed', 404: 'Nothing here yet', 410: 'This window is no longer kept',
 };
 const REFRESH_MS = 1000;
+
+/** A node says at least every 5 s that there is no later window, and a view then has a few seconds to catch up. */
+const MAX_AGE_MS = 10_000;
 const main = document.querySelector('main');
 
 let rendering = new AbortController();
 let isBusy = false;
 let hasFailed = false;
+let update = null;
 let shownWindow = -1;
 let latestWindow = -1;
 
-async function show() {
+/** When the view was read, when the node last said which window is the latest, and when the view was last up to date. */
+let readAt = Date.now();
+let heardAt = Date.now();
+let currentAt = Date.now();
+
+function show() {
   rendering.abort();
   rendering = new AbortController();
+  update = null;
+  return load(render);
+}
+
+/** Runs a step that resolves to new content, or to nothing if it has changed the page itself. */
+async function load(step) {
   const { signal } = rendering;
+  const startedAt = Date.now();
   isBusy = true;
-  const outcome = await render(signal).then((content) => ({ content }), (error) => ({ error }));
-  if (!signal.aborted) {
-    isBusy = false;
-    hasFailed = 'error' in outcome;
-    replaceKeepingScroll(hasFailed ? explain(outcome.error) : outcome.content);
-    main.ariaBusy = 'false';
+  const outcome = await step(signal).then((content) => ({ content }), (error) => ({ error }));
+  if (signal.aborted) {
+    return;
   }
+  isBusy = false;
+  hasFailed = 'error' in outcome;
+  const content = hasFailed ? explain(outcome.error) : outcome.content;
+  if (content !== undefined) {
+    if (main.ariaBusy === 'true') {
+      main.replaceChildren(); // Another view does not inherit this one's scrolling.
+    }
+    refill(main, html('div', { class: 'view' }, content));
+  }
+  main.ariaBusy = 'false';
+  if (!hasFailed) {
+    readAt = startedAt;
+    currentAt = startedAt;
+  }
+  setDoubt(doubt());
 }
 
 async function render(signal) {
@@ -59,8 +90,20 @@ async function render(signal) {
     throw error;
   });
   shownWindow = summary.window;
-  showWindow(summary, view.live && params.window === undefined);
-  return view.render({ api, signal, params, summary });
+  showWindow(summary, isFollowing());
+  const updateInPlace = (updater) => {
+    signal.throwIfAborted();
+    update = updater;
+  };
+  return view.render({ api, signal, params, summary, updateInPlace });
+}
+
+async function advance(signal) {
+  const summary = await new Api(signal).get('v1/windows/latest');
+  await update(summary);
+  signal.throwIfAborted();
+  shownWindow = summary.window;
+  showWindow(summary, true);
 }
 
 function explain(error) {
@@ -70,13 +113,6 @@ function explain(error) {
   const mayPass = [0, 429, 503].includes(error.status);
   const title = PROBLEM_TITLES[error.status] ?? 'This view cannot be shown';
   return message(title, error.message, mayPass && button('Try again', navigate));
-}
-
-function replaceKeepingScroll(content) {
-  const scrollers = () => (main.ariaBusy === 'true' ? [] : [...main.querySelectorAll('.scroll')]);
-  const positions = scrollers().map((scroller) => scroller.scrollTop);
-  main.replaceChildren(html('div', { class: 'view' }, content));
-  scrollers().forEach((scroller, index) => scroller.scrollTo(0, positions[index] ?? 0));
 }
 
 function navigate() {
@@ -95,13 +131,47 @@ function isInUse() {
   return hasTyped || !getSelection().isCollapsed || document.querySelector(inUse) !== null;
 }
 
-function refresh() {
-  const { view: name, params } = currentAddress();
-  const view = VIEWS.get(name);
-  const isBehind = !view?.readsWindow || (params.window === undefined && latestWindow > shownWindow);
-  if (view && (view.live || hasFailed) && isBehind && !isBusy && !document.hidden && !isInUse()) {
-    show();
+function currentView() {
+  return VIEWS.get(currentAddress().view);
+}
+
+/** Tells whether the view is meant to show the present, and not a window that the address names. */
+function isFollowing() {
+  const view = currentView();
+  return Boolean(view?.live) && (!view.readsWindow || currentAddress().params.window === undefined);
+}
+
+function isBehind() {
+  return !currentView()?.readsWindow || (currentAddress().params.window === undefined && latestWindow > shownWindow);
+}
+
+/** Returns why the page may not show the present, or null. */
+function doubt() {
+  if (isFollowing() && isInUse()) {
+    return { tone: 'warning', text: `Paused while you select or type. Read at ${clockTime(readAt)}` };
   }
+  const knownAt = isFollowing() ? currentAt : heardAt;
+  return Date.now() - knownAt > MAX_AGE_MS
+    ? { tone: 'bad', text: `Not live since ${clockTime(knownAt)}` }
+    : null;
+}
+
+function clockTime(millis) {
+  return `${time(millis - (millis % 1000))} UTC`;
+}
+
+function refresh() {
+  if (!isBehind() && !isBusy) {
+    currentAt = Math.max(currentAt, heardAt);
+  }
+  if (currentView() && (isFollowing() || hasFailed) && isBehind() && !isBusy && !document.hidden && !isInUse()) {
+    if (update === null || hasFailed) {
+      show();
+    } else {
+      load(advance);
+    }
+  }
+  setDoubt(doubt());
 }
 
 document.querySelector('#search').addEventListener('submit', (event) => {
@@ -116,6 +186,7 @@ setInterval(refresh, REFRESH_MS);
 navigate();
 watchHealth(document.querySelector('#health'));
 followWindows((window) => {
+  heardAt = Date.now();
   latestWindow = window;
   noteLatestWindow(window);
 });

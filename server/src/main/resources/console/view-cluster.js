@@ -3,6 +3,7 @@
 import { html } from './dom.js';
 import { bytes, count, duration } from './format.js';
 import { healthBadge } from './health.js';
+import { whileCurrent } from './liveness.js';
 import { badge, card, figures, heading, note, table } from './widgets.js';
 import { recentWindows, windowChart } from './window-chart.js';
 
@@ -21,7 +22,7 @@ export async function render({ api }) {
   const ifKnown = (text) => (status.coordinator === null ? '–' : text);
   const settings = `Windows of ${duration(status.window_ms)} on the ${status.clock} clock, by ${status.job}`;
   return [
-    heading([title, ' ', healthBadge(status)], html('span', { class: 'hint' }, settings)),
+    heading([title, ' ', whileCurrent(healthBadge(status))], html('span', { class: 'hint' }, settings)),
     figures(
       ['Nodes up', ifKnown(`${count(up)} of ${count(status.nodes.length)}`)],
       ['Copies', ifKnown(status.fully_replicated ? 'Complete' : 'Not complete')],

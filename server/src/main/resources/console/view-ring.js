@@ -7,6 +7,7 @@ import { historyCard } from './ring-history.js';
 import { membersCard } from './ring-members.js';
 import { linksToDraw, MAX_DRAWN_ACCOUNTS } from './ring-tree.js';
 import { Ring } from './ring.js';
+import { unpadded } from './typed-id.js';
 import {
   accountLink, button, card, columns, figures, form, heading, id, idInput, later, link, message, note,
 } from './widgets.js';
@@ -54,7 +55,7 @@ function drawingCard(ring, members, merges, summary) {
 }
 
 function unseen(account, window) {
-  const trimmed = account.trim();
+  const trimmed = unpadded(account);
   return message('Account not found',
     `No link up to window ${window} names `, id(account), '. Ids are compared exactly, so 7 and 007 differ.',
     trimmed !== account && trimmed !== '' && [' Without its spaces, it is ', accountLink(trimmed), '.']);

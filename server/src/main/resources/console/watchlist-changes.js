@@ -1,11 +1,12 @@
-// The recent changes to a watchlist's rings, and new ones as they are published.
+// The newest changes to a watchlist's rings, however long ago they were, and new ones as they are published.
 
 import { html } from './dom.js';
 import { follow } from './feed.js';
 import { count } from './format.js';
-import { accountLink, badge, card, table } from './widgets.js';
+import { changesIn, firstKeptBy, spansBack } from './watchlist-past.js';
+import { accountLink, badge, card, refill, table } from './widgets.js';
 
-const PAST_WINDOWS = 30;
+const FIRST_SPAN = 30;
 const SHOWN_CHANGES = 200;
 
 const LAYOUT = [
@@ -15,39 +16,78 @@ const LAYOUT = [
   { title: 'Growth', numeric: true, cell: (change) => badge('growth', `+${count(change.size - change.previous_size)}`) },
 ];
 
-export function changesCard(path, window, signal) {
+export function changesCard({ api, signal, summary: { window } }, path) {
   const hint = html('span');
   const body = html('div');
-  let changes = [];
-  let first = Math.max(0, window - PAST_WINDOWS);
 
-  async function open(api, lastId) {
-    const stream = await api.open(`${path}/events?window=${lastId === undefined ? first : Number(lastId) + 1}`);
-    hint.replaceChildren(`Since window ${first}, live`);
-    return stream;
+  // Every window from `first` to `last` has been read, and the card claims nothing about any other.
+  let first = window + 1;
+  let last = window;
+  let isCut = false;
+  let changes = [];
+  let pastFault = null;
+  let liveFault = null;
+
+  async function readPast() {
+    for await (const span of spansBack(api, path, window, { length: FIRST_SPAN, maxChanges: SHOWN_CHANGES })) {
+      if (!isCut) {
+        ({ first, isCut } = span);
+      }
+      show({ older: span.changes });
+      if (changes.length === SHOWN_CHANGES) {
+        return;
+      }
+    }
   }
 
-  function onEvent({ event, data }) {
-    if (event === 'gap') {
-      first = JSON.parse(data).to + 1;
-      hint.replaceChildren(`Complete since window ${first}, live`);
-    } else if (data !== undefined) {
-      const published = JSON.parse(data);
-      const fresh = published.changes.map((change) => ({ ...change, window: published.window }));
-      changes = [...fresh, ...changes].slice(0, SHOWN_CHANGES);
-      body.replaceChildren(table(LAYOUT, changes));
+  function onEvent(event) {
+    liveFault = null;
+    last = Number(event.id ?? last);
+    if (firstKeptBy(event) !== null) {
+      first = firstKeptBy(event);
+      isCut = true;
     }
+    show({ newer: changesIn(event) });
   }
 
   function onBreak(error) {
-    if (error.status === 410 && first < window) {
-      first = window;
-    } else {
-      hint.replaceChildren(badge('bad', 'Not live'), ' ', error.message);
-    }
+    liveFault = error;
+    show();
   }
 
-  body.replaceChildren(table(LAYOUT, changes, 'No watched ring has grown.'));
-  follow({ open, onEvent, onBreak, signal });
+  function show({ newer = [], older = [] } = {}) {
+    changes = [...newer, ...changes, ...older].slice(0, SHOWN_CHANGES);
+    // Rows that are left alone keep their user's selection.
+    if (changes.length === 0 || newer.length + older.length > 0) {
+      refill(body, table(LAYOUT, changes, whenEmpty()));
+    }
+    hint.replaceChildren(...(liveFault === null ? [scope()] : [badge('bad', 'Not live'), ' ', liveFault.message]));
+  }
+
+  function scope() {
+    if (first === 0 || (changes.length === SHOWN_CHANGES && changes.at(-1).window >= first)) {
+      return changes.length === SHOWN_CHANGES ? `The newest ${SHOWN_CHANGES}` : 'Since each account was added';
+    }
+    if (isCut) {
+      return `Complete from window ${first}. Earlier windows are no longer kept.`;
+    }
+    return `Complete from window ${first}. ${pastFault?.message ?? 'Reading earlier windows…'}`;
+  }
+
+  function whenEmpty() {
+    if (first > last) {
+      return 'No window has been read.';
+    }
+    return first === 0
+      ? `No ring has grown while it was watched, up to window ${last}.`
+      : `No watched ring grew in windows ${first} to ${last}.`;
+  }
+
+  show();
+  readPast().catch((error) => {
+    pastFault = new Error(`Earlier windows could not be read: ${error.message}`);
+    show();
+  });
+  follow({ open: (stream) => stream.open(`${path}/events?window=${last + 1}`), onEvent, onBreak, signal });
   return card({ name: 'changes', title: 'Changes', hint }, body);
 }

@@ -2,6 +2,7 @@
 
 import { addressOf, addressWith } from './address.js';
 import { html } from './dom.js';
+import { unpadded } from './typed-id.js';
 
 const TOAST_MS = 6000;
 let toastTimer;
@@ -39,6 +40,14 @@ export function table(layout, rows, whenEmpty) {
       html('tr', {}, layout.map((column) => html('td', style(column), column.cell(row, index))))))));
 }
 
+/** Replaces what an element holds with a newer version of it, whose tables stay where they were scrolled to. */
+export function refill(element, content) {
+  const scrollers = () => [...element.querySelectorAll('.scroll')];
+  const positions = scrollers().map((scroller) => scroller.scrollTop);
+  element.replaceChildren(content);
+  scrollers().forEach((scroller, index) => scroller.scrollTo(0, positions[index] ?? 0));
+}
+
 export function note(...text) {
   return html('p', { class: 'note' }, text);
 }
@@ -64,9 +73,9 @@ export function link(address, ...text) {
   return html('a', { href: address }, text);
 }
 
-/** Shows an id with its spaces, and keeps right-to-left letters in it from reordering its neighbours. */
+/** Shows an id, in quotes if spaces at its ends would hide, and keeps right-to-left letters from reordering its neighbours. */
 export function id(text) {
-  return html('bdi', { class: 'id' }, text);
+  return html('bdi', { class: unpadded(text) === text ? 'id' : 'id padded' }, text);
 }
 
 export function accountLink(account, params = {}) {
@@ -112,7 +121,7 @@ async function whileDisabled(element, action) {
   try {
     await action();
   } catch (error) {
-    toast(error.name === 'AbortError' ? 'Cancelled, because you left the view.' : error.message);
+    toast(error.name === 'AbortError' ? 'Cancelled, because the view has changed.' : error.message);
   } finally {
     element.disabled = false;
   }

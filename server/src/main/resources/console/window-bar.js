@@ -3,6 +3,7 @@
 import { addressWith, currentAddress, go } from './address.js';
 import { Api } from './api.js';
 import { parseTime, plural, time } from './format.js';
+import { whileCurrent } from './liveness.js';
 import { badge, toast } from './widgets.js';
 
 const bar = document.querySelector('#window-bar');
@@ -36,12 +37,12 @@ export function noteLatestWindow(window) {
 
 function age() {
   if (following) {
-    return badge('good', 'Live');
+    return whileCurrent(badge('good', 'Live'));
   }
   if (shown < latest) {
     return badge('warning', `${plural(latest - shown, 'window')} ago`);
   }
-  return shown === latest ? badge('', 'Latest') : '';
+  return shown === latest ? whileCurrent(badge('', 'Latest')) : '';
 }
 
 function goTo(window) {

@@ -60,11 +60,11 @@ class ListsIT {
 
     private void changeTheListAroundFailures() throws IOException, InterruptedException {
         JsonNode before = cluster.send(VICTIM, "before", LINKS);
-        signalVictim("STOP");
+        cluster.signal(VICTIM, "STOP");
         assertThat(windlass(0, "deny-list", "--add", "card:9")).isEqualTo("account\ncard:9\n");
-        signalVictim("CONT");
+        cluster.signal(VICTIM, "CONT");
         JsonNode during = cluster.send(VICTIM, "during", LINKS);
-        signalVictim("KILL");
+        cluster.signal(VICTIM, "KILL");
 
         assertThat(before).isEqualTo(Caller.parse("{\"accepted\": 3, \"rejected\": []}"));
         assertThat(during).isEqualTo(Caller.parse("""
@@ -77,11 +77,6 @@ class ListsIT {
                         .get("accepted")
                         .asInt())
                 .isEqualTo(2);
-    }
-
-    private void signalVictim(String signal) throws IOException, InterruptedException {
-        String command = "kill -" + signal + " " + cluster.process(VICTIM).pid();
-        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     }
 
     private String windlass(int node, String... arguments) {

@@ -52,7 +52,8 @@ final class WatchEvents {
         events.follow(first, window -> sendFrom(window, events));
     }
 
-    /** Only a window with input can change a ring, so a run of empty ones takes one step. */
+    /** Only a window with input can change a ring, so a run of empty ones takes one step, as does a run in which
+     * nothing was watched yet. */
     private long sendFrom(long from, EventStream events) throws IOException {
         long publishedBefore = latest();
         Optional<Long> withInput = backend.engine().nextWithInput(from - 1).map(WindowSummary::window);
@@ -67,6 +68,11 @@ final class WatchEvents {
         if (oldestKept > 0 && firstOwed <= oldestKept) {
             events.gap(firstOwed, oldestKept);
             return oldestKept + 1;
+        }
+        if (from < firstOwed && from <= publishedBefore) {
+            long next = Math.min(firstOwed, publishedBefore + 1);
+            events.progress(next - 1);
+            return next;
         }
         if (withInput.isPresent()) {
             sendChanges(withInput.get(), watched, events);

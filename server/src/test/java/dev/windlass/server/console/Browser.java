@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -86,16 +88,38 @@ record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
         untilDone(text, () -> driver.findElement(target).click());
     }
 
-    void confirm() {
-        driver.switchTo().alert().accept();
+    /** Waits for a question, agrees, and returns its text. */
+    String confirm() {
+        untilDone("a question", () -> driver.switchTo().alert());
+        Alert question = driver.switchTo().alert();
+        String text = question.getText();
+        question.accept();
+        return text;
+    }
+
+    /** Replaces what an input holds. */
+    void type(String selector, String text) {
+        untilDone(
+                selector,
+                () -> driver.findElement(By.cssSelector(selector)).sendKeys(Keys.chord(Keys.CONTROL, "a"), text));
     }
 
     /** Replaces what an input holds, and presses Enter. */
     void enter(String selector, String text) {
-        untilDone(
-                selector,
-                () -> driver.findElement(By.cssSelector(selector))
-                        .sendKeys(Keys.chord(Keys.CONTROL, "a"), text, Keys.ENTER));
+        type(selector, text + Keys.ENTER);
+    }
+
+    String valueOf(String input) {
+        return driver.findElement(By.cssSelector(input)).getDomProperty("value");
+    }
+
+    void select(String selector) {
+        await(selector);
+        driver.executeScript("getSelection().selectAllChildren(document.querySelector(arguments[0]))", selector);
+    }
+
+    void selectNothing() {
+        driver.executeScript("getSelection().removeAllRanges()");
     }
 
     /** Presses a card's export button, and returns the file's lines. */
@@ -134,7 +158,7 @@ record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
             try {
                 step.run();
                 return true;
-            } catch (NoSuchElementException | StaleElementReferenceException _) {
+            } catch (NoAlertPresentException | NoSuchElementException | StaleElementReferenceException _) {
                 return false;
             }
         });

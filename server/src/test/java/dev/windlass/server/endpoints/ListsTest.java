@@ -15,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +142,19 @@ class ListsTest extends ServedInMemory {
                         BodyHandlers.ofLines())
                 .body()) {
             assertThat(lines.limit(6)).containsExactly("id: 0", "", "id: 1", "", "id: 4", "");
+        }
+    }
+
+    @Test
+    void windowsBeforeAnyAccountWasWatchedArePassedInOneStep() {
+        publish(2, "7,1,0\n7,2,60000\n7,3,120000\n");
+        watchlist.add(List.of("7"));
+        publish(3, "7,4,180000\n");
+
+        try (Stream<String> lines = node.send(
+                        node.request("/v1/watchlists/case-1/events?window=0"), BodyHandlers.ofLines())
+                .body()) {
+            assertThat(lines.limit(6).collect(Collectors.joining("\n"))).startsWith("id: -1\n\nid: 2\n\nid: 3\ndata:");
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.windlass.server.support;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.windlass.client.Login;
 import dev.windlass.cluster.Port;
 import dev.windlass.ports.FreePorts;
@@ -44,6 +46,12 @@ public record RunningCluster(Launch launch, Path directory, int port, Login logi
 
     public ProcessHandle process(int id) throws IOException {
         return ProcessHandle.of(entry(id).get("pid").asLong()).orElseThrow();
+    }
+
+    /** Sends a node's process a signal, such as STOP. */
+    public void signal(int id, String signal) throws IOException, InterruptedException {
+        String command = "kill -" + signal + " " + process(id).pid();
+        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     }
 
     /** Calls a node until it gives an answer, as every client must. */

@@ -1,0 +1,239 @@
+package dev.windlass.server.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holds what the console says to what is so, while its user does not wait, pastes ids, selects text or comes back late. */
+class TruthfulConsoleIT {
+    private static final long WINDOW_MILLIS = 60_000;
+    private static final String DENY_INPUT = "#deny-list input";
+
+    private static Browser browser;
+    private static RunningCluster cluster;
+    private static String home;
+    private static long latestWindow = -1;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        browser = Browser.start(directory);
+        cluster = RunningCluster.create(directory, 1, "--clock", "manual");
+        home = "http://127.0.0.1:" + cluster.port() + "/";
+        publish("1,2");
+    }
+
+    @AfterEach
+    void thePageHadNoErrors() {
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @AfterAll
+    static void stop() {
+        try (var _ = browser;
+                var _ = cluster) {
+            // Both are closed, whichever of them started.
+        }
+    }
+
+    @Test
+    void aDenyGoesOnAfterItsViewIsLeft() {
+        openRecordingToasts("#hubs");
+        deny("left");
+        browser.click("nav a[href='#path']");
+        browser.type("main input[name=from]", "half an id");
+
+        assertThat(awaitToasts("left is denied")).noneMatch(toast -> toast.contains("Cancelled"));
+        assertThat(browser.valueOf("main input[name=from]")).isEqualTo("half an id");
+    }
+
+    @Test
+    void twoDeniesAtOnceAreBothReported() {
+        publish("hub:1,hub:2");
+        openRecordingToasts("#hubs");
+        browser.click("busiest", "Deny");
+        browser.confirm();
+        deny("hub:2");
+
+        awaitToasts("hub:1 is denied");
+        assertThat(awaitToasts("hub:2 is denied")).noneMatch(toast -> toast.contains("Cancelled"));
+        browser.await("#deny-list td", "hub:1");
+        browser.await("#deny-list td", "hub:2");
+    }
+
+    @Test
+    void aPastedSpaceIsPartOfAnIdOnlyIfALinkSaysSo() throws IOException {
+        publish("pasted,spaced ");
+        openRecordingToasts("#hubs");
+        assertThat(deny("pasted ")).contains("“pasted”").doesNotContain("No link");
+        awaitToasts("is denied");
+        assertThat(accountsOf("/v1/deny-list")).contains("pasted").doesNotContain("pasted ");
+
+        browser.open(home + "#watchlists");
+        browser.type("#watchlists input[name=account]", "pasted\u00a0");
+        browser.enter("#watchlists input[name=name]", "spaces");
+        browser.await("#watched td");
+        browser.enter("#watched input", "spaced ");
+        browser.await("#watched td", "spaced ");
+        assertThat(accountsOf("/v1/watchlists/spaces")).containsExactly("pasted", "spaced ");
+        browser.screenshot("spaces");
+    }
+
+    @Test
+    void denyingAnUnseenAccountSaysSo() throws IOException {
+        browser.open(home + "#hubs");
+
+        assertThat(deny("misspelt")).contains("No link names it yet");
+
+        browser.await("#deny-list tr", "misspeltnot seen yet");
+        browser.screenshot("unseen");
+    }
+
+    @Test
+    void aWatchlistShowsChangesFromLongAgo() throws IOException {
+        watch("old", "old:1");
+        watch("quiet", "nobody");
+        long window = publish("old:1,old:2");
+        latestWindow += 200;
+        publish("3,4");
+
+        browser.open(home + "#watchlists?name=old");
+        browser.await("#changes tr", window + "old:10 → 2+2");
+        browser.screenshot("old-changes");
+        browser.open(home + "#watchlists?name=quiet");
+        browser.await("#changes", "No ring has grown while it was watched");
+    }
+
+    @Test
+    void aWatchlistOwnsUpToWindowsThatAreGone() throws IOException {
+        watch("expired", "expired:1");
+        publish("expired:1,expired:2");
+        latestWindow += 5_000;
+        publish("3,4");
+
+        browser.open(home + "#watchlists?name=expired");
+
+        browser.await("#changes", "Earlier windows are no longer kept");
+        browser.await("#changes", "No watched ring grew in windows " + (latestWindow - 1_438) + " to " + latestWindow);
+        browser.screenshot("expired-changes");
+    }
+
+    @Test
+    void aWatchlistsSizesFollowItsChanges() throws IOException {
+        watch("sizes", "size:1");
+        long before = publish("size:1,size:2");
+        browser.open(home + "#watchlists?name=sizes");
+        browser.await("#watched tr", "size:1size:12");
+
+        long window = publish("size:2,size:3");
+
+        browser.await("#watched tr", "size:1size:13");
+        assertThat(browser.valueOf("#window-number")).isEqualTo(Long.toString(window));
+        assertThat(browser.export("watched", "sizes-window-" + window + ".csv")).contains("\"'size:1\",\"'size:1\",3");
+        browser.click("#earlier");
+        browser.await("#watched", "In window " + before);
+        browser.await("#watched tr", "size:1size:12");
+    }
+
+    @Test
+    void aViewThatStandsStillForASelectionSaysSo() throws IOException {
+        browser.open(home);
+        browser.await("#window-age", "Live");
+        browser.select(".figures dd");
+        publish("later:1,later:2");
+        browser.await("#window-age", "Paused");
+        assertThat(browser.texts("#window-age").getFirst()).doesNotContain("Live");
+        browser.screenshot("paused-overview");
+        browser.selectNothing();
+        browser.await("#by-growth td", "later:1");
+        browser.await("#window-age", "Live");
+
+        browser.click("#health");
+        browser.await("h1", "Healthy");
+        browser.select("#nodes td");
+        browser.await("h1", "Paused");
+        assertThat(browser.texts("h1").getFirst()).doesNotContain("Healthy");
+        browser.screenshot("paused-cluster");
+        browser.selectNothing();
+        browser.await("h1", "Healthy");
+    }
+
+    @Test
+    void aSilentNodeIsNeitherLiveNorHealthy(@TempDir Path directory) throws IOException, InterruptedException {
+        try (RunningCluster silent = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            silent.publish(0);
+            browser.open("http://127.0.0.1:" + silent.port());
+            browser.await("#window-age", "Live");
+            browser.await("#health", "Healthy");
+
+            silent.signal(0, "STOP");
+            try {
+                browser.await("#window-age", "Not live");
+                browser.await("#health", "No answer");
+                browser.screenshot("silent");
+            } finally {
+                silent.process(0).destroyForcibly();
+                browser.open("about:blank");
+            }
+        }
+    }
+
+    /** Denies an account with the form, and returns the question that was confirmed. */
+    private static String deny(String account) {
+        browser.enter(DENY_INPUT, account);
+        return browser.confirm();
+    }
+
+    /** One toast replaces another, so the page keeps them all for {@link #awaitToasts}. */
+    private static void openRecordingToasts(String address) {
+        browser.open(home + address);
+        browser.driver().executeScript("""
+                window.toasts = [];
+                new MutationObserver((changes) => changes.forEach(({ addedNodes }) =>
+                  addedNodes.forEach((node) => toasts.push(node.textContent))))
+                  .observe(document.querySelector('#toast'), { childList: true });""");
+    }
+
+    private static List<String> awaitToasts(String text) {
+        RunningCluster.await(text, () -> toasts().stream().anyMatch(toast -> toast.contains(text)));
+        return toasts();
+    }
+
+    private static List<String> toasts() {
+        return ((List<?>) browser.driver().executeScript("return toasts"))
+                .stream().map(String.class::cast).toList();
+    }
+
+    private static List<String> accountsOf(String list) {
+        return cluster.get(0, list)
+                .json()
+                .get("accounts")
+                .valueStream()
+                .map(id -> id.asString())
+                .toList();
+    }
+
+    private static void watch(String list, String account) {
+        String body = Caller.toJson(Map.of("accounts", List.of(account)));
+        cluster.ask(0, node -> node.post("/v1/watchlists/" + list + "/add", body))
+                .text();
+    }
+
+    /** Publishes a pair of ids as the next window, and returns its number. */
+    private static long publish(String pair) {
+        long window = ++latestWindow;
+        cluster.ask(0, node -> node.watermark(window * WINDOW_MILLIS)).text();
+        cluster.send(0, "window-" + window, pair + "," + window * WINDOW_MILLIS);
+        cluster.publish(window);
+        return window;
+    }
+}
