@@ -8,8 +8,8 @@ puts the first graph into January 1970, and `ingest` cannot take that back.
 refusal or skipped. Where two readings would give different links (01/02/2024, two words above a few pairs of numbers, two
 separators that fit equally), stop and name the option.
 
-One guess is left: whole numbers under 100 million are milliseconds. That is the unit of the HTTP interface and of our own
-exports, so stopping there would refuse the product's own files. The first line of output says so.
+Release 0.2.0 still guessed far more than that. [guessing-less.md](guessing-less.md) says what replaced the guesses, and the
+warnings below.
 
 ## Ids that look wrong
 

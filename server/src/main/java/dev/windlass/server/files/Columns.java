@@ -3,12 +3,15 @@ package dev.windlass.server.files;
 import static java.util.stream.Collectors.joining;
 
 import dev.windlass.server.CommandFailure;
+import dev.windlass.server.files.LinkFile.Timing;
+import dev.windlass.server.files.Sample.Line;
 import dev.windlass.server.text.Excerpts;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which column holds what: by the user's options first, then by the header's names, then by the values. */
@@ -20,31 +23,68 @@ final class Columns {
 
     private final List<String> names;
     private final Sample body;
+    private final FileOptions options;
     private final int available;
     private final Map<Role, Integer> chosen = new EnumMap<>(Role.class);
 
-    Columns(List<String> names, Sample body, FileOptions options, LinkFile.Needs needs) {
-        this.names = names;
-        this.body = body;
+    private Columns(Layout layout) {
+        names = layout.names();
+        body = layout.body();
+        options = layout.options();
         available = names.isEmpty()
-                ? body.rows().stream().mapToInt(Sample.Line::width).max().orElse(0)
+                ? body.rows().stream().mapToInt(Line::width).max().orElse(0)
                 : names.size();
+        takeGiven(Role.TIME, options.time);
+    }
+
+    /** Finds only the time, for a job whose other columns go by their own names. */
+    static Columns ofTime(Layout layout) {
+        Columns columns = new Columns(layout);
+        columns.takeOnly(Role.TIME, Role.columnsNamed(Role.TIME.word(), layout.names()));
+        columns.requireTime(Timing.OPTIONAL);
+        return columns;
+    }
+
+    static Columns ofLinks(Layout layout, Timing timing, boolean weighted) {
+        Columns columns = new Columns(layout);
+        columns.findAll(timing, weighted);
+        return columns;
+    }
+
+    private void findAll(Timing timing, boolean weighted) {
         takeGiven(Role.SRC, options.src);
         takeGiven(Role.DST, options.dst);
-        takeGiven(Role.TIME, options.time);
         takeGiven(Role.KIND, options.kind);
-        if (!needs.weight()) {
-            chosen.put(Role.WEIGHT, NONE);
-        }
-        for (Role role : Role.values()) {
-            takeOnly(role, role.columnsIn(names));
-        }
+        takeGiven(Role.WEIGHT, weighted ? options.weight : FileOptions.NO_COLUMN);
+        Stream.of(Role.values()).forEach(role -> takeOnly(role, role.columnsIn(names)));
         takeOnly(Role.TIME, free(column -> body.mostly(column, Dates::looksLikeDate)));
-        findAccounts();
-        findTime(needs);
+        boolean needsTime = timing == Timing.REQUIRED || options.timeScale != null;
+        if (names.isEmpty() && needsTime && free(this::holdsNumbers).size() == 1) {
+            takeOnly(Role.TIME, free(this::holdsNumbers));
+        }
+        findAccounts(timing);
         if (names.isEmpty()) {
-            takeOnly(Role.WEIGHT, free(column -> column == THIRD));
-            takeOnly(Role.KIND, free(column -> column == FOURTH && of(Role.TIME) == THIRD && isText(column)));
+            // Under an unknown name, by contrast, a large number is as likely a card or an amount as a time.
+            takeOnly(Role.TIME, free(this::holdsUnixTimes));
+            boolean thirdIsTime = options.timeScale != null && of(Role.TIME) == NONE && available == THIRD + 1;
+            takeOnly(Role.WEIGHT, free(column -> column == THIRD && !thirdIsTime));
+            if (needsTime || timing == Timing.EXPECTED) {
+                takeOnly(Role.TIME, free(column -> column < body.usualWidth() && holdsNumbers(column)));
+            }
+            takeOnly(Role.KIND, free(column -> column == FOURTH && of(Role.TIME) == THIRD && !holdsNumbers(column)));
+        }
+        if (!chosen.containsKey(Role.WEIGHT) && !free(this::holdsNumbers).isEmpty()) {
+            throw failure("cannot tell which column holds the weights. Name it with --weight, or add --weight none");
+        }
+        requireTime(timing);
+    }
+
+    /** An option about times must not be ignored. */
+    private void requireTime(Timing timing) {
+        boolean timeIsMeant =
+                !chosen.containsKey(Role.TIME) && (options.timeScale != null || options.dateOrder != null);
+        if (of(Role.TIME) == NONE && (timeIsMeant || timing == Timing.REQUIRED)) {
+            throw failure("found no column of times. Name it with --time");
         }
     }
 
@@ -64,6 +104,15 @@ final class Columns {
         return Math.max(Math.max(used, names.size()), body.usualWidth());
     }
 
+    /** Tells whether the file gives reason to doubt that both ends are one kind of id, and the user has not said. */
+    boolean mayHoldTwoKinds() {
+        if (!(options.srcPrefix + options.dstPrefix).isEmpty() || (options.src != null && options.dst != null)) {
+            return false;
+        }
+        return body.comments().stream().anyMatch(text -> text.matches("(?is).*\\b(bip|bipartite|two-mode)\\b.*"))
+                || !Role.areOneKind(nameOf(Role.SRC), nameOf(Role.DST));
+    }
+
     String describe(Role role) {
         return role.word() + " in " + describe(of(role));
     }
@@ -80,20 +129,14 @@ final class Columns {
             chosen.put(role, NONE);
             return;
         }
-        int column;
-        if (given.matches("[0-9]{1,9}")) {
-            column = Integer.parseInt(given) - 1;
-        } else {
-            List<Integer> alike = Role.columnsNamed(given, names);
-            column = alike.size() == 1 ? alike.getFirst() : names.indexOf(given);
-        }
+        List<Integer> alike =
+                given.matches("[0-9]{1,9}") ? List.of(Integer.parseInt(given) - 1) : Role.columnsNamed(given, names);
+        int column = alike.size() == 1 ? alike.getFirst() : names.indexOf(given);
         if (column < 0 || column >= available) {
-            throw new CommandFailure(
-                    "--%s %s is not a column. %s".formatted(role.word(), Excerpts.quote(given), offer()));
+            throw failure("--%s %s is not a column".formatted(role.word(), Excerpts.quote(given)));
         }
         if (chosen.containsValue(column)) {
-            throw new CommandFailure(
-                    "--%s names %s, and so does another option".formatted(role.word(), describe(column)));
+            throw failure("--%s names %s, which is already taken".formatted(role.word(), describe(column)));
         }
         chosen.put(role, column);
     }
@@ -104,73 +147,86 @@ final class Columns {
         if (chosen.containsKey(role) || left.isEmpty()) {
             return;
         }
-        if (left.size() > 1 && role != Role.WEIGHT) {
+        if (left.size() > 1) {
             throw new CommandFailure("the %1$s could be in %2$s. Choose one with --%1$s"
                     .formatted(role.word(), left.stream().map(this::describe).collect(joining(" or "))));
         }
         chosen.put(role, left.getFirst());
     }
 
-    private void findAccounts() {
-        List<Role> missing = List.of(Role.SRC, Role.DST).stream()
-                .filter(role -> of(role) == NONE)
-                .toList();
+    private void findAccounts(Timing timing) {
+        List<Role> missing =
+                Stream.of(Role.SRC, Role.DST).filter(role -> of(role) == NONE).toList();
         List<Integer> candidates = free(Role.accountColumnsIn(names)::contains);
         if (candidates.size() != missing.size()) {
             // A column named for another role, such as a weight that is not wanted, holds no accounts.
-            candidates = free(column -> names.isEmpty() || !hasRoleName(column));
+            candidates = free(column -> names.isEmpty() || !Role.isAnyCalled(names.get(column)));
         }
-        if (candidates.size() < missing.size()
-                || (!names.isEmpty() && !missing.isEmpty() && candidates.size() > missing.size())) {
-            throw new CommandFailure(
-                    "cannot tell which two columns hold the accounts. Name them with --src and --dst. " + offer());
+        if (names.isEmpty() && missing.size() == 2 && candidates.size() > 2) {
+            requireAccountsIn(candidates.get(0), candidates.get(1), timing);
+        } else if (!missing.isEmpty() && candidates.size() != missing.size()) {
+            throw failure("cannot tell which two columns hold the accounts. Name them with --src and --dst");
         }
         for (int i = 0; i < missing.size(); i++) {
             chosen.put(missing.get(i), candidates.get(i));
         }
     }
 
-    private boolean hasRoleName(int column) {
-        return List.of(Role.TIME, Role.KIND, Role.WEIGHT).stream()
-                .anyMatch(role -> role.columnsIn(names).contains(column));
-    }
-
-    private void findTime(LinkFile.Needs needs) {
-        if (!names.isEmpty()) {
-            // Under an unknown name, a large number is as likely a card or an amount as a time.
+    /** With no header the accounts come first, but only if the column after them cannot hold accounts just as well. */
+    private void requireAccountsIn(int first, int second, Timing timing) {
+        int third = second + 1;
+        boolean timeFirst = holdsUnixTimes(first) || holdsUnixTimes(second);
+        if (chosen.containsValue(third) || (holdsUnixTimes(third) && !timeFirst)) {
             return;
         }
-        List<Integer> large = free(column -> body.mostly(column, TimeScale::looksLikeEpoch));
-        if (needs.time() || large.size() == 1) {
-            takeOnly(Role.TIME, large);
+        boolean fractions = body.values(third).stream().anyMatch(value -> value.matches("-?[0-9]*[.,]0*[1-9][0-9]*"));
+        boolean jobsWeights = timing.isForAJob() && holdsNumbers(third) && !timeFirst;
+        boolean uneven = body.rows().stream().map(Line::width).distinct().count() > 1;
+        if (uneven && !(fractions && jobsWeights)) {
+            throw failure("its rows differ in length, as an adjacency list's do. Write one link on each line, add"
+                    + " --skip-lines N to leave out a title, or name the accounts' columns with --src and --dst");
         }
-        if (needs.time() && !needs.weight()) {
-            takeOnly(Role.TIME, free(column -> column < body.usualWidth() && body.mostly(column, Sample::isNumber)));
+        // The ends of links share their ids, as a time, a row's number or a relation does with neither.
+        boolean shareIds =
+                body.shared(first, second) > 2 * Math.max(body.shared(first, third), body.shared(second, third));
+        if (!fractions && !jobsWeights && (!shareIds || numbersTheRows(first, second))) {
+            throw failure("cannot tell which two columns hold the accounts. Name them with --src and --dst");
         }
     }
 
-    private boolean isText(int column) {
-        return !body.values(column).isEmpty() && !body.mostly(column, Sample::isNumber);
+    /** Tells whether a column counts up by one, other than as the ids along a chain do. */
+    private boolean numbersTheRows(int column, int next) {
+        List<String> values = body.values(column);
+        return body.shared(next, next) < values.size()
+                && Stream.of(0, 1)
+                        .anyMatch(start -> IntStream.range(0, values.size())
+                                .allMatch(row -> values.get(row).equals(Integer.toString(start + row))));
+    }
+
+    private boolean holdsNumbers(int column) {
+        return body.mostly(column, Sample::isNumber);
+    }
+
+    private boolean holdsUnixTimes(int column) {
+        return body.mostly(column, TimeScale::looksLikeUnixTime);
     }
 
     private List<Integer> free(IntPredicate test) {
         return IntStream.range(0, available)
-                .filter(column -> !chosen.containsValue(column))
-                .filter(test)
+                .filter(column -> !chosen.containsValue(column) && test.test(column))
                 .boxed()
                 .toList();
     }
 
-    /** Tells the user what there is to choose from. */
-    String offer() {
-        if (names.isEmpty()) {
-            return "The file has no header, and %s has %d %s"
-                    .formatted(
-                            body.rows().getFirst().describe(),
-                            body.rows().getFirst().width(),
-                            body.rows().getFirst().width() == 1 ? "column" : "columns");
-        }
-        return "The columns are "
-                + names.stream().limit(30).map(Excerpts::quote).collect(joining(", "));
+    /** Adds what there is to choose from. */
+    private CommandFailure failure(String problem) {
+        return new CommandFailure(problem
+                + (names.isEmpty()
+                        ? ". The file has no header, and %s has %d column(s)"
+                                .formatted(
+                                        body.rows().getFirst().describe(),
+                                        body.rows().getFirst().width())
+                        : ". The columns are "
+                                + names.stream().limit(30).map(Excerpts::quote).collect(joining(", "))));
     }
 }

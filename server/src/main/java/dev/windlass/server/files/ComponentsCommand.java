@@ -10,9 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,7 +25,6 @@ import picocli.CommandLine.Spec;
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ComponentsCommand implements Callable<Integer> {
-    private static final Duration DEFAULT_WINDOW = Duration.ofDays(1);
     private static final int BATCH_LINKS = 1 << 16;
 
     /** A larger window is run in pieces, so that memory follows the accounts and not the links. The labels are the same. */
@@ -44,7 +41,7 @@ public final class ComponentsCommand implements Callable<Integer> {
     private String file;
 
     @Option(names = "--window", paramLabel = "D", description = "The length of a window. Default: 1d.")
-    private @Nullable Duration window;
+    private Duration window = Duration.ofDays(1);
 
     @Option(
             names = "--job",
@@ -58,9 +55,7 @@ public final class ComponentsCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Tally tally = new Tally(spec.commandLine().getErr());
-        LinkFile.Needs needs = new LinkFile.Needs(window != null, /* refuseUntimed= */ false, /* weight= */ false);
-        try (SortedLinks links =
-                        LinkFile.read(file, options, needs, Objects.requireNonNullElse(window, DEFAULT_WINDOW), tally);
+        try (SortedRows links = LinkFile.read(file, options, LinkFile.Timing.UNIMPORTANT, window, tally);
                 LocalRunner runner = runnerFor(links.size())) {
             if (links.size() == 0 && tally.refused() > 0) {
                 throw new CommandFailure(tally.summary());
@@ -86,7 +81,7 @@ public final class ComponentsCommand implements Callable<Integer> {
     }
 
     /** Runs the windows that hold links, numbered from 0, and returns the last number. */
-    private static long run(SortedLinks links, LocalRunner runner, Tally tally) {
+    private static long run(SortedRows links, LocalRunner runner, Tally tally) {
         long number = 0;
         do {
             List<Rows> piece = links.hasNext() ? nextPiece(links) : List.of();
@@ -97,7 +92,7 @@ public final class ComponentsCommand implements Callable<Integer> {
         return number - 1;
     }
 
-    private static List<Rows> nextPiece(SortedLinks links) {
+    private static List<Rows> nextPiece(SortedRows links) {
         List<Rows> batches = new ArrayList<>();
         long window = links.nextWindow();
         for (long bytes = 0; bytes < PIECE_BYTES && links.hasNext() && links.nextWindow() == window; ) {

@@ -7,16 +7,11 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import dev.windlass.server.CommandFailure;
-import java.io.Reader;
-import java.io.StringReader;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of separated values, with quotes as in RFC 4180. Spaces around a value are dropped unless they are quoted. */
 final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
-    /** What text copied from a chat or a README has round it. */
-    static final String CODE_FENCE = "```[a-z]*";
-
     private static final char[] SPACE = {' '};
     private static final int DATE_LENGTH = "2024-01-31".length();
 
@@ -26,16 +21,8 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
     private final boolean comments;
     private final Iterator<Row> rows;
 
-    DelimitedRows(Reader text, Separator separator, boolean comments) {
-        this(text, 1, /* mayHaveQuotes= */ true, separator, comments);
-    }
-
     DelimitedRows(Lines lines, Separator separator, boolean comments) {
-        this(new StringReader(lines.text()), lines.firstLine(), lines.text().indexOf('"') >= 0, separator, comments);
-    }
-
-    private DelimitedRows(Reader text, long firstLine, boolean mayHaveQuotes, Separator separator, boolean comments) {
-        this.linesAbove = firstLine - 1;
+        this.linesAbove = lines.firstLine() - 1;
         this.spaceSeparated = separator == Separator.SPACE;
         this.comments = comments;
         rows = CsvReader.builder()
@@ -46,9 +33,9 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
                 // This selects the slower of the library's two parsers.
-                .trimWhitespacesAroundQuotes(mayHaveQuotes)
+                .trimWhitespacesAroundQuotes(lines.text().indexOf('"') >= 0)
                 .maxBufferSize(Row.MAX_CHARS)
-                .build(this, text)
+                .build(this, lines.text())
                 .iterator();
     }
 
@@ -106,9 +93,6 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
 
     /** The library knows only a # in the first column. Here a mark needs a space after it, so that %41 stays an id. */
     private static boolean startsComment(char[] chars, int from, int to) {
-        if (chars[from] == '`') {
-            return new String(chars, from, to - from).matches(CODE_FENCE);
-        }
         int end = from;
         while (end < to && (chars[end] == '#' || chars[end] == '%' || chars[end] == '/')) {
             end++;

@@ -4,27 +4,20 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
 
-/** The layout of links read from a file: that of {@link LinkRows}, followed by the line number and the weight. */
+/** The layout of links read from a file: that of {@link LinkRows}, followed by the line number. */
 public final class FileLinks {
-    public static final int WIDTH = LinkRows.WIDTH + 2;
+    public static final int WIDTH = LinkRows.WIDTH + 1;
 
     private static final int LINE = LinkRows.WIDTH;
-    private static final int WEIGHT = LinkRows.WIDTH + 1;
 
     private FileLinks() {}
 
-    static void set(Rows links, int row, long line, double weight) {
+    static void setLine(Rows links, int row, long line) {
         links.set(row, LINE, line);
-        links.set(row, WEIGHT, Double.doubleToRawLongBits(weight));
     }
 
     public static long line(RowView links, int row) {
         return links.get(row, LINE);
-    }
-
-    /** Returns the weight, which is 1 unless weights were asked for and the row has one. */
-    public static double weight(RowView links, int row) {
-        return Double.longBitsToDouble(links.get(row, WEIGHT));
     }
 
     /** Returns a copy in the layout of {@link LinkRows} alone. */

@@ -4,10 +4,12 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** What a user may say about a file. Whatever is left out is worked out from the file's first rows. */
+/** What a user may say about a file. Whatever is left out must be plain from the file itself. */
 public final class FileOptions {
     /** In place of a column: the file has none. */
     static final String NO_COLUMN = "none";
@@ -28,6 +30,28 @@ public final class FileOptions {
     @Nullable
     String kind;
 
+    @Option(
+            names = "--weight",
+            paramLabel = "C",
+            description = "For a job that takes weights: their column, or 'none'.")
+    @Nullable
+    String weight;
+
+    @Option(names = "--src-prefix", paramLabel = "P", description = "Put before each src, for two kinds of id.")
+    String srcPrefix = "";
+
+    @Option(names = "--dst-prefix", paramLabel = "P", description = "Put before each dst.")
+    String dstPrefix = "";
+
+    @Option(names = "--allow-id", paramLabel = "ID", description = "An account that looks like a placeholder, as NA.")
+    Set<String> allowedIds = new HashSet<>();
+
+    @Option(names = "--literal-ids", description = "Take every id as it is spelled, even NULL or 7.0.")
+    boolean literalIds;
+
+    @Option(names = "--skip-lines", paramLabel = "N", description = "Leave out the file's first N lines.")
+    long skipLines;
+
     @Option(names = "--separator", paramLabel = "S", description = "One of: comma, semicolon, tab, pipe, space.")
     @Nullable
     Separator separator;
@@ -36,8 +60,9 @@ public final class FileOptions {
     @Nullable
     Boolean header;
 
-    @Option(names = "--no-comments", description = "Lines that start with #, %% or // are links too.")
-    boolean noComments;
+    @Option(names = "--comments", negatable = true, description = "Whether #, %% and // start comments.")
+    @Nullable
+    Boolean comments;
 
     @Option(
             names = "--time-unit",
@@ -57,4 +82,8 @@ public final class FileOptions {
             paramLabel = "E",
             description = "The encoding of a file with no byte order mark. Default: UTF-8.")
     Charset encoding = StandardCharsets.UTF_8;
+
+    boolean hasComments() {
+        return !Boolean.FALSE.equals(comments);
+    }
 }

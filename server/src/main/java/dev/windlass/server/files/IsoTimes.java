@@ -1,92 +1,68 @@
 package dev.windlass.server.files;
 
-import static dev.windlass.server.files.NumericTimes.isDigit;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.windlass.server.files.Row.isDigit;
 
-import java.util.Arrays;
-import java.util.function.ToLongFunction;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 
-/**
- * Speeds up times such as {@code 2024-01-31T12:34:56.789+01:00}. Rows near each other share everything but their minutes
- * and seconds, so the general parser reads the hour once and the rest is added to it.
- */
+/** Reads times such as {@code 2024-01-31T12:34:56.789+01:00} straight from their bytes, faster than a formatter can. */
 final class IsoTimes {
     static final long NOT_ISO = Long.MIN_VALUE;
 
-    private static final int HOUR_LENGTH = "2024-01-31T12:".length();
-    private static final int SECOND_LENGTH = "2024-01-31T12:34:56".length();
-    private static final int SLOTS = 1 << 12;
-    private static final long LAST_SECOND_MILLIS = 3_599_000;
+    private IsoTimes() {}
 
-    private final ToLongFunction<String> parser;
-
-    /** For each slot: the text up to the hour, then the text after the seconds. */
-    private final byte[][] hours = new byte[SLOTS][];
-
-    private final long[] starts = new long[SLOTS];
-
-    /** The parser throws {@link IllegalArgumentException} for a text that is not a time. */
-    IsoTimes(ToLongFunction<String> parser) {
-        this.parser = parser;
-    }
-
-    /** Returns milliseconds since 1970, or {@link #NOT_ISO} to leave the value to the general parser. */
-    long parse(byte[] bytes, int offset, int length) {
-        if (length < SECOND_LENGTH
-                || bytes[offset + HOUR_LENGTH - 1] != ':'
-                || bytes[offset + HOUR_LENGTH + 2] != ':') {
+    /** Returns milliseconds since 1970, or {@link #NOT_ISO} to leave the value to {@link Dates}. */
+    static long parse(byte[] bytes, int at, int length, ZoneId zone) {
+        int end = at + length;
+        if (!fits(bytes, at, end, "0000-00-00T00:00:00")) {
             return NOT_ISO;
         }
-        int minute = sexagesimal(bytes, offset + HOUR_LENGTH);
-        int second = sexagesimal(bytes, offset + HOUR_LENGTH + 3);
-        int end = offset + length;
-        int suffix = offset + SECOND_LENGTH;
+        int suffix = at + "0000-00-00T00:00:00".length();
         int millis = 0;
-        if (suffix + 1 < end && bytes[suffix] == '.' && isDigit(bytes[suffix + 1])) {
+        if (fits(bytes, suffix, end, ".0")) {
             suffix++;
             for (int place = 100; suffix < end && isDigit(bytes[suffix]); suffix++, place /= 10) {
                 millis += place * (bytes[suffix] - '0');
             }
         }
-        if (minute < 0 || second < 0) {
-            return NOT_ISO;
-        }
-        long start = startOfHour(bytes, offset, suffix, end);
-        return start == NOT_ISO ? NOT_ISO : start + 60_000L * minute + 1_000L * second + millis;
-    }
-
-    private long startOfHour(byte[] bytes, int offset, int suffix, int end) {
-        int hash = 0;
-        for (int i = offset; i < offset + HOUR_LENGTH; i++) {
-            hash = 31 * hash + bytes[i];
-        }
-        int slot = hash & (SLOTS - 1);
-        byte[] known = hours[slot];
-        if (known == null
-                || !Arrays.equals(known, 0, HOUR_LENGTH, bytes, offset, offset + HOUR_LENGTH)
-                || !Arrays.equals(known, HOUR_LENGTH, known.length, bytes, suffix, end)) {
-            known = Arrays.copyOfRange(bytes, offset, offset + HOUR_LENGTH + end - suffix);
-            System.arraycopy(bytes, suffix, known, HOUR_LENGTH, end - suffix);
-            hours[slot] = known;
-            starts[slot] = parseHour(
-                    new String(bytes, offset, HOUR_LENGTH, UTF_8), new String(bytes, suffix, end - suffix, UTF_8));
-        }
-        return starts[slot];
-    }
-
-    private long parseHour(String hour, String suffix) {
         try {
-            long start = parser.applyAsLong(hour + "00:00" + suffix);
-            // A zone's clocks may change within the hour.
-            return parser.applyAsLong(hour + "59:59" + suffix) - start == LAST_SECOND_MILLIS ? start : NOT_ISO;
-        } catch (IllegalArgumentException e) {
+            if (end - suffix == 1 && bytes[suffix] == 'Z') {
+                zone = ZoneOffset.UTC;
+            } else if (end - suffix == 6
+                    && (fits(bytes, suffix, end, "+00:00") || fits(bytes, suffix, end, "-00:00"))) {
+                int sign = bytes[suffix] == '-' ? -1 : 1;
+                zone = ZoneOffset.ofHoursMinutes(sign * pair(bytes, suffix + 1), sign * pair(bytes, suffix + 4));
+            } else if (suffix < end) {
+                return NOT_ISO;
+            }
+            int year = 100 * pair(bytes, at) + pair(bytes, at + 2);
+            LocalDateTime time = LocalDateTime.of(
+                    year,
+                    pair(bytes, at + 5),
+                    pair(bytes, at + 8),
+                    pair(bytes, at + 11),
+                    pair(bytes, at + 14),
+                    pair(bytes, at + 17));
+            return 1_000 * time.atZone(zone).toEpochSecond() + millis;
+        } catch (DateTimeException e) {
             return NOT_ISO;
         }
     }
 
-    /** Returns the value of two digits from 00 to 59, or -1. */
-    private static int sexagesimal(byte[] bytes, int offset) {
-        boolean valid = bytes[offset] >= '0' && bytes[offset] <= '5' && isDigit(bytes[offset + 1]);
-        return valid ? 10 * (bytes[offset] - '0') + bytes[offset + 1] - '0' : -1;
+    /** In a shape, 0 stands for any digit, and T also for a space. */
+    private static boolean fits(byte[] bytes, int at, int end, String shape) {
+        boolean fits = end - at >= shape.length();
+        for (int i = 0; fits && i < shape.length(); i++) {
+            char wanted = shape.charAt(i);
+            byte found = bytes[at + i];
+            fits = wanted == '0' ? isDigit(found) : found == wanted || (wanted == 'T' && found == ' ');
+        }
+        return fits;
+    }
+
+    private static int pair(byte[] bytes, int at) {
+        return 10 * (bytes[at] - '0') + bytes[at + 1] - '0';
     }
 }

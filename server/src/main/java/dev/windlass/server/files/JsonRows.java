@@ -2,11 +2,10 @@ package dev.windlass.server.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedReader;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,24 +16,31 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 
-/** Rows from one JSON object a line. Each key, in any letter case, is a column, numbered when it is first seen. */
+/** Rows from one JSON object a line. Each key, in any letter case, is a column. */
 final class JsonRows implements RowSource {
     private static final int MAX_COLUMNS = 256;
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            // Python writes NaN for a missing number. In a field that is read it is refused like any other text.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
-    private final BufferedReader text;
+    private final Iterator<String> lines;
     private final List<String> names = new ArrayList<>();
     private final Map<String, Integer> columns = new HashMap<>();
-    private final String[] values = new String[MAX_COLUMNS];
+    private final int maxColumns;
+    private final String[] values;
     private final Row row = new Row();
     private long line;
 
-    JsonRows(BufferedReader text, long firstLine, List<String> knownNames) {
-        this.text = text;
-        line = firstLine - 1;
+    /** With no known names, keys are numbered when they are first seen. Otherwise all others are ignored. */
+    JsonRows(Lines text, List<String> knownNames) {
+        lines = text.text().lines().iterator();
+        line = text.firstLine() - 1;
+        maxColumns = knownNames.isEmpty() ? MAX_COLUMNS : knownNames.size();
+        values = new String[maxColumns];
         knownNames.forEach(this::columnOf);
     }
 
@@ -44,13 +50,14 @@ final class JsonRows implements RowSource {
     }
 
     @Override
-    public @Nullable Row next() throws IOException {
-        String object = text.readLine();
-        if (object == null) {
+    public @Nullable Row next() {
+        if (!lines.hasNext()) {
             return null;
         }
         row.begin(++line);
-        object = object.strip();
+        // Joining files leaves a byte order mark in the middle.
+        String object = lines.next().strip();
+        object = object.startsWith("\ufeff") ? object.substring(1) : object;
         if (isComment(object)) {
             row.markComment();
         } else if (!object.isEmpty()) {
@@ -69,9 +76,7 @@ final class JsonRows implements RowSource {
     }
 
     static boolean isComment(String line) {
-        return line.startsWith("#")
-                || line.startsWith("//")
-                || (line.startsWith("`") && line.matches(DelimitedRows.CODE_FENCE));
+        return line.startsWith("#") || line.startsWith("//");
     }
 
     private void read(JsonParser parser) {
@@ -106,7 +111,7 @@ final class JsonRows implements RowSource {
     }
 
     private int columnOf(String name) {
-        return names.size() == MAX_COLUMNS
+        return names.size() == maxColumns
                 ? columns.getOrDefault(name.toLowerCase(Locale.ROOT), Columns.NONE)
                 : columns.computeIfAbsent(name.toLowerCase(Locale.ROOT), _ -> {
                     values[names.size()] = "";

@@ -1,92 +1,167 @@
 package dev.windlass.server.files;
 
 import dev.windlass.server.CommandFailure;
-import java.io.BufferedReader;
-import java.io.StringReader;
+import dev.windlass.server.files.Sample.Line;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a file is to be read, as worked out from its start.
+ * How a file's rows are split, as worked out from its start.
  *
  * @param separator null for JSON lines
  * @param names the columns' names, if they have any
- * @param lastLineAbove the last line of the titles and the header, or 0
- * @param body the sample's rows below those
+ * @param namesHaveDigits if not, a row with a digit is no header, which is quick to see
+ * @param headerLine the line of the header, below any titles, or 0
+ * @param body the sample's rows below that
  */
-record Layout(@Nullable Separator separator, List<String> names, long lastLineAbove, Sample body) {
+record Layout(
+        @Nullable Separator separator,
+        List<String> names,
+        boolean namesHaveDigits,
+        long headerLine,
+        Sample body,
+        FileOptions options) {
 
-    static Layout detect(String start, FileOptions options) {
-        String first = start.lines()
+    private Layout(
+            @Nullable Separator separator, List<String> names, long headerLine, Sample body, FileOptions options) {
+        this(separator, names, String.join("", names).matches("(?s).*[0-9].*"), headerLine, body, options);
+    }
+
+    static Layout detect(Lines start, Header finder) {
+        FileOptions options = finder.options();
+        String first = start.text()
+                .lines()
                 .map(String::strip)
                 .filter(line -> !line.isEmpty() && !JsonRows.isComment(line))
                 .findFirst()
                 .orElse("");
-        if (options.separator == null && first.matches("\\[\\s*([{\\[].*)?|\\{")) {
-            throw new CommandFailure("this is one JSON document, not an object on each line."
-                    + " Convert an array with: jq -c '.[]' FILE");
-        }
         // An id may start with a brace too, as Windows writes a GUID.
-        return options.separator == null && first.matches("\\{\\s*[\"'}].*") ? json(start) : delimited(start, options);
+        if (options.separator == null && first.matches("\\{\\s*[\"'}].*")) {
+            return json(start, options);
+        }
+        if (options.separator == null && first.matches("[\\[({][^\\])}]*(,.*)?|\\[\\s*[{\\[].*")) {
+            throw new CommandFailure("it starts with a list in brackets, not with a row or a JSON object on one line."
+                    + " Convert it with jq -c, or add --separator comma if the brackets are part of the ids");
+        }
+        if (first.startsWith("%%MatrixMarket")) {
+            long comments = start.text()
+                    .lines()
+                    .takeWhile(line -> !line.matches("\\s*[0-9].*"))
+                    .count();
+            throw new CommandFailure(
+                    "it is a Matrix Market file, whose first row is a size and no link. Add --skip-lines "
+                            + (start.firstLine() + comments)
+                            + ", and --src-prefix if its rows and columns are two kinds of id");
+        }
+        return delimited(start, finder);
     }
 
-    private static Layout json(String start) {
-        JsonRows rows = new JsonRows(new BufferedReader(new StringReader(start)), 1, List.of());
+    private static Layout json(Lines start, FileOptions options) {
+        JsonRows rows = new JsonRows(start, List.of());
         Sample sample = Sample.of(rows);
         if (sample.rows().isEmpty()) {
             throw new CommandFailure("no line near the start is a valid JSON object such as {\"src\": 1, \"dst\": 2}");
         }
         List<String> names = new ArrayList<>(rows.names());
-        if (Role.KIND.columnsIn(names).isEmpty()) {
-            // It is optional, so it may first appear after the sample.
-            names.add(Role.KIND.word());
+        // These are optional, so they may first appear after the sample.
+        for (Role role : List.of(Role.KIND, Role.OP)) {
+            if (role.columnsIn(names).isEmpty()) {
+                names.add(role.word());
+            }
         }
-        return new Layout(null, names, 0, sample);
+        return new Layout(null, names, 0, sample, options);
     }
 
-    private static Layout delimited(String start, FileOptions options) {
-        Separator separator = options.separator != null ? options.separator : Separator.detect(start, options);
-        Sample sample = Sample.delimited(start, separator, !options.noComments);
-        Header header = Header.find(sample, separator, options);
-        Sample body = sample.from(header.rowsAbove());
-        if (body.rows().isEmpty() && sample.failure() != null) {
-            throw sample.failure();
-        }
+    private static Layout delimited(Lines start, Header finder) {
+        FileOptions options = finder.options();
+        Separator separator = options.separator != null ? options.separator : Separator.detect(start, finder);
+        Sample sample = Sample.of(new DelimitedRows(start, separator, options.hasComments()));
         if (sample.rows().isEmpty()) {
-            throw new CommandFailure("it is empty, or has only comments");
+            throw sample.failure() != null
+                    ? sample.failure()
+                    : new CommandFailure("it is empty, or has only comments. If ids start with #, add --no-comments");
         }
-        long lastLineAbove = header.rowsAbove() == 0
-                ? 0
-                : sample.rows().get(header.rowsAbove() - 1).number();
-        return new Layout(separator, header.names(), lastLineAbove, body);
-    }
-
-    RowSource rows(BufferedReader text, FileOptions options) {
-        return separator == null
-                ? new JsonRows(text, 1, names)
-                : new DelimitedRows(text, separator, !options.noComments);
-    }
-
-    RowSource rows(Lines lines, FileOptions options) {
-        return separator == null
-                ? new JsonRows(new BufferedReader(new StringReader(lines.text())), lines.firstLine(), names)
-                : new DelimitedRows(lines, separator, !options.noComments);
-    }
-
-    /** Says what was decided, so that no decision is silent. */
-    String describe(Columns columns, @Nullable TimeColumn time) {
-        StringJoiner parts = new StringJoiner(", ");
-        parts.add(separator == null ? "JSON lines" : separator.word() + "-separated");
-        if (lastLineAbove > 0) {
-            parts.add("links below line " + lastLineAbove);
+        int row = finder.find(sample);
+        if (row == Header.NONE) {
+            return new Layout(separator, namesInComment(sample, separator, finder), 0, sample, options);
         }
-        Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT)
-                .filter(role -> columns.of(role) != Columns.NONE)
-                .forEach(role -> parts.add(columns.describe(role)));
-        return parts.add(time == null ? "no time" : columns.describe(Role.TIME) + " as " + time.describe())
-                .toString();
+        Line header = sample.rows().get(row);
+        Sample body = sample.from(row + 1);
+        if (body.usualWidth() > header.width()) {
+            throw new CommandFailure("the header, %s has %d names for %d values, as when rows are numbered."
+                            .formatted(header.describe(), header.width(), body.usualWidth())
+                    + " Add --skip-lines %d, and give --src and --dst as numbers".formatted(header.number()));
+        }
+        return new Layout(separator, header.cells(), header.number(), body, options);
+    }
+
+    /** Graph collections put the header in the last comment above the links. */
+    private static List<String> namesInComment(Sample sample, Separator separator, Header finder) {
+        List<String> cells = sample.comments().isEmpty()
+                ? List.of()
+                : separator.split(sample.comments().getLast());
+        boolean named = !Boolean.FALSE.equals(finder.options().header) && finder.isNamed(cells);
+        return named && cells.size() == sample.usualWidth() ? cells : List.of();
+    }
+
+    RowSource rows(Lines lines) {
+        return separator == null
+                ? new JsonRows(lines, names)
+                : new DelimitedRows(lines, separator, options.hasComments());
+    }
+
+    /**
+     * Tells whether a row holds values, and is not blank, a comment, a title or a header.
+     *
+     * @throws IllegalArgumentException if the row could not be split, and is to be refused
+     * @throws CommandFailure if the row shows that the file is not what its start seemed
+     */
+    boolean holdsValues(Row row) {
+        if (row.fault() != null) {
+            throw new IllegalArgumentException(row.fault());
+        }
+        if (separator != null && row.isComment() && row.line() > headerLine && options.comments == null) {
+            requireComment(row, separator);
+        }
+        return !row.isComment() && row.width() > 0 && row.line() > headerLine && !isHeaderAgain(row);
+    }
+
+    /** A line such as {@code #1001,#1002} may be a link between order numbers, or one that was commented out. */
+    private void requireComment(Row row, Separator separator) {
+        List<String> cells = row.width() == 1 && row.text(0).matches("(?s)[\\p{L}\\p{N}].*")
+                ? separator.split("#" + row.text(0))
+                : List.of();
+        if (cells.size() < Math.max(2, body.usualWidth())
+                || cells.size() > Math.max(names.size(), body.usualWidth())
+                || Role.namesBothEnds(cells)) {
+            return;
+        }
+        DoubtfulIds.refusePlaceholder(cells.getFirst());
+        throw new CommandFailure(new Line(row.line(), cells).describe()
+                + " could be a comment or a row. Add --comments or --no-comments");
+    }
+
+    /** Joining files repeats their header, which is harmless only if it is the same. */
+    private boolean isHeaderAgain(Row row) {
+        if (separator == null || (!namesHaveDigits && row.hasDigit()) || Boolean.FALSE.equals(options.header)) {
+            return false;
+        }
+        List<String> cells = row.texts();
+        if (cells.equals(names)) {
+            return true;
+        }
+        if (cells.stream().filter(names::contains).distinct().count() >= 2
+                || (options.header == null && !row.hasDigit() && Role.namesBothEnds(cells))) {
+            throw new CommandFailure("%s is another header, as when files are joined. Read each file on its own, or add"
+                            .formatted(new Line(row.line(), cells).describe())
+                    + " --skip-lines %d to read from there, or --no-header if it is a link".formatted(row.line() - 1));
+        }
+        return false;
+    }
+
+    String describe() {
+        return (separator == null ? "JSON lines" : separator.word() + "-separated")
+                + (headerLine > 0 ? ", links below line " + headerLine : "");
     }
 }

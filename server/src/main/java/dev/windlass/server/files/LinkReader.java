@@ -1,167 +1,115 @@
 package dev.windlass.server.files;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
-import dev.windlass.server.CommandFailure;
+import dev.windlass.server.jobs.InputColumns;
+import dev.windlass.server.links.Deletions;
 import dev.windlass.server.text.Excerpts;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.math.BigDecimal;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
 
-/** Turns each row into exactly one of three things: a link, a refusal or a skipped row. For one thread. */
+/** Turns rows into links. For one thread. */
 final class LinkReader {
-    /** U+FFFD, which stands for bytes that could not be decoded. */
-    private static final byte[] UNDECODED = "\ufffd".getBytes(UTF_8);
-
-    private final Layout layout;
-    private final Columns columns;
-    private final @Nullable TimeColumn time;
     private final FileOptions options;
+    private final SharedIds sharedIds;
+    private final TimeColumn time;
+    private final String description;
     private final int src;
     private final int dst;
     private final int kind;
     private final int weight;
+    private final int op;
     private final int width;
-    private final byte[] srcName;
 
-    LinkReader(Layout layout, FileOptions options, LinkFile.Needs needs) {
-        this.layout = layout;
-        this.options = options;
-        columns = new Columns(layout.names(), layout.body(), options, needs);
+    LinkReader(Layout layout, Columns columns, SharedIds sharedIds, LinkFile.Timing timing) {
+        this.sharedIds = sharedIds;
+        options = layout.options();
+        time = new TimeColumn(columns, layout, timing);
         src = columns.of(Role.SRC);
         dst = columns.of(Role.DST);
         kind = columns.of(Role.KIND);
         weight = columns.of(Role.WEIGHT);
-        width = layout.separator() == null ? Row.MAX_CELLS : columns.width();
-        srcName = columns.nameOf(Role.SRC).getBytes(UTF_8);
-        int timeColumn = columns.of(Role.TIME);
-        if (timeColumn == Columns.NONE && needs.refuseUntimed()) {
-            throw new CommandFailure("found no column of times. Name it with --time. " + columns.offer());
-        }
-        time = timeColumn == Columns.NONE
-                ? null
-                : new TimeColumn(timeColumn, columns.nameOf(Role.TIME), layout.body(), options);
+        op = columns.of(Role.OP);
+        width = columns.width();
+        StringJoiner parts = new StringJoiner(", ");
+        Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT)
+                .filter(role -> columns.of(role) != Columns.NONE)
+                .forEach(role -> parts.add(columns.describe(role)));
+        description = parts.add(time.describe()).toString();
     }
 
-    String describe() {
-        return layout.describe(columns, time);
+    /** Writes links in the layout of {@link FileLinks}. */
+    Section.Reader toLinks() {
+        return new Section.Reader(description, this::add);
     }
 
-    Section read(Lines lines) {
-        Section section = new Section();
-        section.links.reserve((int) (lines.nextLine() - lines.firstLine()));
-        RowSource rows = layout.rows(lines, options);
-        try {
-            for (Row row = rows.next(); row != null; row = rows.next()) {
-                read(row, section);
-            }
-        } catch (CommandFailure e) {
-            section.unfinished = new Section.Unfinished(lines.from(rows.line()), e);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return section;
-    }
-
-    private void read(Row row, Section out) {
-        out.rows++;
-        String fault = row.fault();
-        if (row.isComment()) {
-            warnIfLink(row, out);
-            out.skipped++;
-        } else if (fault != null) {
-            out.refuse(row.line(), fault);
-        } else if (row.width() == 0 || row.line() <= layout.lastLineAbove() || repeatsHeader(row)) {
-            out.skipped++;
-        } else {
-            try {
-                add(row, out.links);
-            } catch (IllegalArgumentException e) {
-                out.refuse(row.line(), String.valueOf(e.getMessage()));
-            }
-        }
+    /** Writes links as the records of a job. */
+    Section.Reader toRecordsOf(InputColumns job) {
+        Rows link = new Rows(FileLinks.WIDTH);
+        return new Section.Reader(description, (row, out) -> {
+            link.truncate(0);
+            add(row, link);
+            job.addTexts(out, LinkRows.time(link, 0), name -> switch (name) {
+                case "src" -> options.srcPrefix + row.text(src);
+                case "dst" -> options.dstPrefix + row.text(dst);
+                case "kind" -> row.text(kind);
+                default -> row.length(weight) == 0 ? "1" : plainWeight(row.text(weight));
+            });
+        });
     }
 
     private void add(Row row, Rows out) {
-        if (row.width() > width) {
-            throw new IllegalArgumentException(
-                    "it has %d values where the table has %d. Put quotes round a value that holds the separator"
-                            .formatted(row.width(), width));
+        row.requireWidth(width);
+        if (row.length(op) > 0) {
+            Deletions.refuse(row.text(op));
         }
-        long millis = time == null ? 0 : time.read(row);
-        double weightValue =
-                row.length(weight) == 0 ? 1 : readWeight(row.text(weight).strip());
+        long millis = time.read(row);
+        int link = out.size();
+        addLink(row, src, dst, millis, out);
+        checkId(row, src, LinkEnd.SRC, out);
+        checkId(row, dst, LinkEnd.DST, out);
+        row.requireDecoded(kind);
+        // Only now, so that a prefix cannot hide an empty id or a placeholder.
+        if (!options.srcPrefix.isEmpty() || !options.dstPrefix.isEmpty()) {
+            out.truncate(link);
+            addLink(row, row.addPrefixed(options.srcPrefix, src), row.addPrefixed(options.dstPrefix, dst), millis, out);
+        }
+        FileLinks.setLine(out, link, row.line());
+    }
+
+    private void addLink(Row row, int from, int to, long millis, Rows out) {
         LinkRows.add(
                 out,
                 row.bytes(),
-                row.offset(src),
-                row.length(src),
-                row.offset(dst),
-                row.length(dst),
+                row.offset(from),
+                row.length(from),
+                row.offset(to),
+                row.length(to),
                 millis,
                 row.offset(kind),
                 row.length(kind));
-        int link = out.size() - 1;
-        FileLinks.set(out, link, row.line(), weightValue);
-        if (out.bytesLength(link) > 0) {
-            checkTexts(row, out, link);
+    }
+
+    private void checkId(Row row, int column, LinkEnd end, Rows links) {
+        if (end.textLength(links, links.size() - 1) == 0) {
+            sharedIds.check(end, end.key(links, links.size() - 1));
+        } else {
+            row.requireDecoded(column);
+            DoubtfulIds.check(row, column, options);
         }
     }
 
-    private void checkTexts(Row row, Rows out, int link) {
-        int end = out.bytesOffset(link) + out.bytesLength(link);
-        for (int i = out.bytesOffset(link); i + UNDECODED.length <= end; i++) {
-            if (out.bytes()[i] == UNDECODED[0]
-                    && Arrays.equals(out.bytes(), i, i + UNDECODED.length, UNDECODED, 0, UNDECODED.length)) {
-                out.truncate(link);
-                throw new IllegalArgumentException(Excerpts.quote(String.join(",", row.texts()))
-                        + " is not valid UTF-8. Name the file's encoding, as in --encoding windows-1252");
-            }
-        }
-    }
-
-    private static double readWeight(String text) {
+    /** Spells 5.0 as 5, which also suits a job whose weights are whole. */
+    private static String plainWeight(String text) {
         try {
-            double value = Double.parseDouble(text);
-            if (Double.isFinite(value)) {
-                return value;
-            }
+            return BigDecimal.valueOf(Double.parseDouble(text))
+                    .stripTrailingZeros()
+                    .toPlainString();
         } catch (NumberFormatException e) {
-            // Refused below, like infinity.
-        }
-        throw new IllegalArgumentException("the weight " + Excerpts.quote(text) + " is not a number such as 1.5");
-    }
-
-    /** Joining files repeats their header. */
-    private boolean repeatsHeader(Row row) {
-        return srcName.length > 0
-                && Arrays.equals(
-                        row.bytes(), row.offset(src), row.offset(src) + row.length(src), srcName, 0, srcName.length)
-                && row.texts().equals(layout.names());
-    }
-
-    /** A line such as {@code #1001,#1002} may be a link between order numbers, or one that was commented out. */
-    private void warnIfLink(Row row, Section out) {
-        Separator separator = layout.separator();
-        String text = row.text(0);
-        if (out.warnsOfComment
-                || separator == null
-                || row.cells() > 1
-                || text.isEmpty()
-                || !Character.isLetterOrDigit(text.charAt(0))) {
-            return;
-        }
-        List<Sample.Line> lines = Sample.delimited(text, separator, false).rows();
-        if (!lines.isEmpty()
-                && lines.getFirst().width() > Math.max(src, dst)
-                && !lines.getFirst().cells().equals(layout.names())) {
-            out.warnOfComment(
-                    row.line(),
-                    Excerpts.quote("#" + text) + " is skipped as a comment. If ids start with #, add --no-comments");
+            throw new IllegalArgumentException(
+                    "the weight " + Excerpts.quote(text) + " is not a number such as 1.5", e);
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.windlass.server.files;
 
-import dev.windlass.server.CommandFailure;
+import static dev.windlass.server.files.Row.isDigit;
+
 import dev.windlass.server.text.Excerpts;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -8,14 +9,10 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Reads times that are numbers, all on one scale. The arithmetic is exact, so no link slips into the next window. */
 final class NumericTimes {
-    private static final Pattern SECONDS_NAME = Pattern.compile("(?i).*([^a-z]s|secs?|seconds)\\W*");
-    private static final Pattern MILLIS_NAME = Pattern.compile("(?i).*(ms|millis|milliseconds)\\W*");
     private static final Pattern GROUPED = Pattern.compile("[1-9][0-9]{0,2},[0-9]{3}");
     private static final Pattern ROUNDED = Pattern.compile("[0-9][.,][0-9]{0,5}E\\+[0-9]+");
     private static final long EXCEL_1970_MILLIS = 25_569 * 86_400_000L;
@@ -28,59 +25,10 @@ final class NumericTimes {
     /** Whether the scale came from the numbers' size, so that a number of another size is a mistake. */
     private final boolean sized;
 
-    private NumericTimes(TimeScale scale, boolean sized, ZoneId zone) {
+    NumericTimes(TimeScale scale, boolean sized, ZoneId zone) {
         this.scale = scale;
         this.sized = sized;
         this.zone = zone;
-    }
-
-    static NumericTimes detect(String columnName, List<String> values, FileOptions options) {
-        if (options.timeScale != null) {
-            return new NumericTimes(options.timeScale, false, options.zone);
-        }
-        if (SECONDS_NAME.matcher(columnName).matches()) {
-            return new NumericTimes(TimeScale.S, false, options.zone);
-        }
-        if (MILLIS_NAME.matcher(columnName).matches()) {
-            return new NumericTimes(TimeScale.MS, false, options.zone);
-        }
-        List<String> numbers = values.stream().filter(Sample::isNumber).toList();
-        double[] sizes = numbers.stream()
-                .mapToDouble(TimeScale::magnitude)
-                .filter(size -> size > 0)
-                .sorted()
-                .toArray();
-        if (sizes.length == 0) {
-            return new NumericTimes(TimeScale.MS, numbers.isEmpty(), options.zone);
-        }
-        double median = sizes[(sizes.length - 1) / 2];
-        boolean fractions = numbers.stream().anyMatch(number -> TimeScale.magnitude(number) % 1 != 0);
-        if (median >= TimeScale.LEAST_EPOCH) {
-            TimeScale scale = TimeScale.ofEpoch(median);
-            if (scale == TimeScale.S && !fractions && sizes[sizes.length / 100] < TimeScale.LEAST_EPOCH) {
-                throw ambiguous(numbers, TimeScale.S, TimeScale.MS);
-            }
-            return new NumericTimes(scale, true, options.zone);
-        }
-        boolean recentDays = sizes[0] > 30_000 && sizes[sizes.length - 1] < 55_000;
-        if (recentDays && (fractions || Role.plain(columnName).contains("date"))) {
-            throw ambiguous(numbers, TimeScale.S, TimeScale.EXCEL);
-        }
-        // Small numbers count from a start of their own. Whole ones are in the unit of the HTTP interface.
-        return new NumericTimes(fractions ? TimeScale.S : TimeScale.MS, false, options.zone);
-    }
-
-    private static CommandFailure ambiguous(List<String> numbers, TimeScale one, TimeScale other) {
-        return new CommandFailure("times such as %s could be %s or %s. Add %s or %s"
-                .formatted(Excerpts.quote(numbers.getFirst()), one.words(), other.words(), option(one), option(other)));
-    }
-
-    private static String option(TimeScale scale) {
-        return "--time-unit " + scale.name().toLowerCase(Locale.ROOT);
-    }
-
-    TimeScale scale() {
-        return scale;
     }
 
     /** Returns a cell's time if it is plain seconds or milliseconds, and otherwise -1. It allocates nothing. */
@@ -112,14 +60,14 @@ final class NumericTimes {
         if (GROUPED.matcher(number).matches()) {
             throw refusal(number, "could have a decimal comma or a thousands comma. Write it with a point or without");
         }
-        if (ROUNDED.matcher(number).matches() && TimeScale.magnitude(number) >= TimeScale.LEAST_EPOCH) {
+        if (ROUNDED.matcher(number).matches()) {
             throw refusal(number, "was rounded by a spreadsheet. Export the column with all its digits");
         }
         if (isOutOfScale(TimeScale.magnitude(number))) {
             throw refusal(
                     number,
                     "is not in %s as the file's first times are. If it is, add %s"
-                            .formatted(scale.words(), option(scale)));
+                            .formatted(scale.words(), scale.option()));
         }
         try {
             if (number.length() > MAX_CHARS) {
@@ -141,11 +89,7 @@ final class NumericTimes {
     }
 
     private boolean isOutOfScale(double magnitude) {
-        return sized && magnitude >= TimeScale.LEAST_EPOCH && TimeScale.ofEpoch(magnitude) != scale;
-    }
-
-    static boolean isDigit(byte b) {
-        return b >= '0' && b <= '9';
+        return sized && !scale.couldCount(magnitude);
     }
 
     private static IllegalArgumentException refusal(String number, String problem) {

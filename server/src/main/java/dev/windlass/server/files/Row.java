@@ -2,6 +2,7 @@ package dev.windlass.server.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.server.text.Excerpts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -63,6 +64,45 @@ final class Row {
         if (length > 0) {
             width = cells;
         }
+    }
+
+    /** Adds a copy of a cell with a text before it, and returns the copy's number. */
+    int addPrefixed(String prefix, int cell) {
+        char[] chars = (prefix + text(cell)).toCharArray();
+        addCell(chars, 0, chars.length);
+        return cells - 1;
+    }
+
+    /** With more values than the table has, a separator inside a value has shifted the rest. */
+    void requireWidth(int most) {
+        if (width > most) {
+            throw new IllegalArgumentException(
+                    "it has %d values where the table has %d. Put quotes round a value that holds the separator"
+                            .formatted(width, most));
+        }
+    }
+
+    /** Refuses a cell with U+FFFD, which stands for bytes that could not be decoded and would make two ids one. */
+    void requireDecoded(int cell) {
+        for (int at = offset(cell), end = at + length(cell); at < end; at++) {
+            if (bytes[at] == (byte) 0xef && text(cell).contains("\ufffd")) {
+                throw new IllegalArgumentException(Excerpts.quote(text(cell))
+                        + " is not valid UTF-8. Name the file's encoding, as in --encoding windows-1252");
+            }
+        }
+    }
+
+    boolean hasDigit() {
+        for (int at = 0; at < starts[cells]; at++) {
+            if (isDigit(bytes[at])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static boolean isDigit(byte b) {
+        return b >= '0' && b <= '9';
     }
 
     void markComment() {

@@ -5,12 +5,11 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
-import java.io.IOException;
-import java.io.StringReader;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -46,28 +45,20 @@ record Sample(
         }
     }
 
-    static Sample delimited(String start, Separator separator, boolean comments) {
-        return of(new DelimitedRows(new StringReader(start), separator, comments));
-    }
-
     static Sample of(RowSource source) {
         List<Line> rows = new ArrayList<>();
         List<String> comments = new ArrayList<>();
         try {
             for (Row row = source.next(); row != null && rows.size() < MAX_ROWS; row = source.next()) {
-                if (row.isComment()) {
-                    if (rows.isEmpty() && row.width() == 1) {
-                        comments.add(row.text(0));
-                    }
-                } else if (row.width() > 0) {
+                if (row.isComment() && rows.isEmpty()) {
+                    comments.add(String.join(" ", row.texts()));
+                } else if (!row.isComment() && row.width() > 0) {
                     rows.add(new Line(row.line(), row.texts()));
                 }
             }
         } catch (CommandFailure brokenQuote) {
             // Usually the wrong separator, or the sample's own end. Reading the file meets a real one again.
             return new Sample(rows, comments, brokenQuote);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
         return new Sample(rows, comments, null);
     }
@@ -88,11 +79,11 @@ record Sample(
                 .orElse(0);
     }
 
-    /** Returns a column's values that are not empty. */
+    /** Returns a column's values, other than the empty ones and placeholders. */
     List<String> values(int column) {
         return rows.stream()
                 .map(row -> row.cell(column))
-                .filter(value -> !value.isEmpty())
+                .filter(value -> !DoubtfulIds.isPlaceholder(value))
                 .toList();
     }
 
@@ -100,5 +91,12 @@ record Sample(
     boolean mostly(int column, Predicate<String> test) {
         List<String> values = values(column);
         return 2 * values.stream().filter(test).count() > values.size();
+    }
+
+    /** Returns how many different values are in both of two columns. */
+    int shared(int column, int other) {
+        Set<String> both = new HashSet<>(values(column));
+        both.retainAll(new HashSet<>(values(other)));
+        return both.size();
     }
 }

@@ -4,33 +4,54 @@ import dev.windlass.api.Rows;
 import dev.windlass.server.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** What some lines of a file hold. One thread fills it, and another then tells the user, in the order of the file. */
+/** Some lines of a file, each row of which has become exactly one of three things: a record, a refusal or a skipped row. */
 final class Section {
-    /** Something to tell about a row: why it is refused, or else that it is skipped as a comment but may be a link. */
-    record Remark(long line, boolean refusal, String text) {}
+    /**
+     * Turns rows into records, on one thread.
+     *
+     * @param description what was decided about the columns, so that no decision is silent
+     * @param add throws {@link IllegalArgumentException} to refuse the row, or {@link CommandFailure} to stop the file
+     */
+    record Reader(String description, BiConsumer<Row, Rows> add) {}
 
-    /** The lines from a row that could not be read to its end. It may only go on in the next section. */
+    record Refusal(long line, String detail) {}
+
+    /** The lines from the row at which the reading stopped. Its quote may only go on in the next section. */
     record Unfinished(Lines lines, CommandFailure failure) {}
 
-    /** In the layout of {@link FileLinks}. */
-    final Rows links = new Rows(FileLinks.WIDTH);
-
-    final List<Remark> remarks = new ArrayList<>();
-    long rows;
+    final Rows records;
+    final List<Refusal> refusals = new ArrayList<>();
     long skipped;
-    boolean warnsOfComment;
 
     @Nullable
     Unfinished unfinished;
 
-    void refuse(long line, String detail) {
-        remarks.add(new Remark(line, /* refusal= */ true, detail));
+    Section(Lines lines, Layout layout, int width, Reader reader) {
+        records = new Rows(width, (int) (lines.nextLine() - lines.firstLine()));
+        RowSource rows = layout.rows(lines);
+        try {
+            for (Row row = rows.next(); row != null; row = rows.next()) {
+                read(row, layout, reader);
+            }
+        } catch (CommandFailure e) {
+            unfinished = new Unfinished(lines.from(rows.line()), e);
+        }
     }
 
-    void warnOfComment(long line, String warning) {
-        warnsOfComment = true;
-        remarks.add(new Remark(line, /* refusal= */ false, warning));
+    private void read(Row row, Layout layout, Reader reader) {
+        int before = records.size();
+        try {
+            if (layout.holdsValues(row)) {
+                reader.add().accept(row, records);
+            } else {
+                skipped++;
+            }
+        } catch (IllegalArgumentException e) {
+            records.truncate(before);
+            refusals.add(new Refusal(row.line(), String.valueOf(e.getMessage())));
+        }
     }
 }

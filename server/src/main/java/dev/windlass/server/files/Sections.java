@@ -1,14 +1,18 @@
 package dev.windlass.server.files;
 
+import dev.windlass.server.CommandFailure;
 import dev.windlass.server.Futures;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,26 +28,81 @@ final class Sections implements AutoCloseable {
 
     private static final int AHEAD = 2 * THREADS;
 
+    /** A file whose first rows are all refused is being read wrongly, and the rest would only repeat the message. */
+    private static final int HOPELESS_ROWS = 100;
+
     private record Pending(CompletableFuture<Lines> lines, CompletableFuture<Section> section) {}
 
     private final TextInput input;
-    private final ThreadLocal<LinkReader> readers;
+    private final Layout layout;
+    private final int width;
+    private final ThreadLocal<Section.Reader> readers;
     private final ThreadFactory threads = Thread.ofPlatform().daemon().factory();
     private final ExecutorService decoder = Executors.newSingleThreadExecutor(threads);
     private final ExecutorService parsers = Executors.newFixedThreadPool(THREADS, threads);
     private final Queue<Pending> pending = new ArrayDeque<>();
     private Section.@Nullable Unfinished unfinished;
 
-    Sections(TextInput input, Supplier<LinkReader> newReader) {
+    private Sections(TextInput input, Layout layout, int width, Supplier<Section.Reader> newReader) {
+        this.width = width;
         this.input = input;
+        this.layout = layout;
         this.readers = ThreadLocal.withInitial(newReader);
     }
 
+    /**
+     * Returns a file's records in the order of their windows. The tally gets every row that is not among them.
+     *
+     * @param width the number of a record's fields, of which the first is its time
+     * @param readers gives, for the file's layout, what makes a reader for each thread
+     */
+    static SortedRows sort(
+            String file,
+            Header header,
+            int width,
+            Duration window,
+            Tally tally,
+            Function<Layout, Supplier<Section.Reader>> readers) {
+        if (window.toMillis() < 1) {
+            throw new CommandFailure("a window lasts at least 1ms");
+        }
+        String name = file.equals(TextInput.STANDARD_INPUT) ? "standard input" : file;
+        SortedRows sorted = new SortedRows(width, window.toMillis(), SortedRows.RUN_BYTES);
+        try (TextInput input = new TextInput(file, header.options())) {
+            Layout layout = Layout.detect(input.start(), header);
+            Supplier<Section.Reader> newReader = readers.apply(layout);
+            tally.say("Reading " + name + ": " + layout.describe() + ", "
+                    + newReader.get().description());
+            try (Sections sections = new Sections(input, layout, width, newReader)) {
+                sections.copy(sorted, tally);
+            }
+            return sorted;
+        } catch (CommandFailure | IOException | UncheckedIOException e) {
+            sorted.close();
+            throw new CommandFailure(
+                    (e instanceof FileNotFoundException ? "cannot read " : name + ": ") + e.getMessage(), e);
+        }
+    }
+
+    private void copy(SortedRows sorted, Tally tally) {
+        for (Section section = next(); section != null; section = next()) {
+            sorted.add(section.records);
+            tally.count(section.records.size() + section.refusals.size() + section.skipped, section.skipped);
+            for (Section.Refusal refusal : section.refusals) {
+                tally.refuse(refusal.line(), Tally.INVALID, refusal.detail());
+                if (tally.refused() == HOPELESS_ROWS && sorted.size() == 0) {
+                    tally.say("Stopped at line " + refusal.line());
+                    throw new CommandFailure("none of its first rows is valid. See --src, --dst, --time, --separator");
+                }
+            }
+            tally.progress(() -> "Read " + tally.rows() + " rows" + input.shareRead());
+        }
+    }
+
     /** Returns the next section, or null at the end of the file. */
-    @Nullable
-    Section next() {
+    private @Nullable Section next() {
         while (pending.size() < AHEAD) {
-            CompletableFuture<Lines> lines = CompletableFuture.supplyAsync(this::nextLines, decoder);
+            CompletableFuture<Lines> lines = CompletableFuture.supplyAsync(input::nextLines, decoder);
             pending.add(new Pending(lines, lines.thenApplyAsync(this::read, parsers)));
         }
         Pending next = pending.remove();
@@ -62,16 +121,8 @@ final class Sections implements AutoCloseable {
         return section;
     }
 
-    private Lines nextLines() {
-        try {
-            return input.nextLines();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     private Section read(Lines lines) {
-        return lines.text().isEmpty() ? new Section() : readers.get().read(lines);
+        return new Section(lines, layout, width, readers.get());
     }
 
     @Override

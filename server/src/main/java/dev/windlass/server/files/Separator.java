@@ -29,33 +29,39 @@ enum Separator {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    /** Returns the values of one line. */
+    List<String> split(String line) {
+        List<Sample.Line> rows =
+                Sample.of(new DelimitedRows(new Lines(1, line), this, false)).rows();
+        return rows.isEmpty() ? List.of() : rows.getFirst().cells();
+    }
+
     /** How well a separator explains a sample. The components are in order of weight. */
-    private record Fit(Separator separator, boolean namesColumns, long numericRows, long splitRows, int width) {
+    private record Fit(Separator separator, boolean namesColumns, long numericRows, long splitRows) {
         static final Comparator<Fit> ORDER = Comparator.comparing(Fit::namesColumns)
                 .thenComparingLong(Fit::numericRows)
                 // Spaces are common inside values, and tabs are rare there.
                 .thenComparing(fit -> fit.separator != SPACE)
                 .thenComparingLong(Fit::splitRows)
-                .thenComparing(fit -> fit.separator == TAB)
-                .thenComparingInt(Fit::width);
+                .thenComparing(fit -> fit.separator == TAB);
     }
 
     /** Returns the separator that best explains the start of a file, and refuses to choose between equals. */
-    static Separator detect(String start, FileOptions options) {
+    static Separator detect(Lines start, Header header) {
         List<Fit> fits = new ArrayList<>();
         for (Separator candidate : values()) {
-            if (start.indexOf(candidate.character) < 0) {
+            if (start.text().indexOf(candidate.character) < 0) {
                 continue;
             }
-            Sample sample = Sample.delimited(start, candidate, !options.noComments);
-            boolean named =
-                    sample.rows().stream().limit(Header.MAX_ROWS_ABOVE).anyMatch(row -> Header.isNamed(row, options));
+            Sample sample = Sample.of(
+                    new DelimitedRows(start, candidate, header.options().hasComments()));
+            boolean named = header.firstNamed(sample) != Header.NONE;
             long split = sample.rows().stream().filter(row -> row.width() >= 2).count();
             long numeric = sample.rows().stream()
                     .filter(Sample.Line::startsWithNumbers)
                     .count();
             if (named || (split > 0 && 2 * split >= sample.rows().size())) {
-                fits.add(new Fit(candidate, named, numeric, split, sample.usualWidth()));
+                fits.add(new Fit(candidate, named, numeric, split));
             }
         }
         fits.sort(Fit.ORDER.reversed());

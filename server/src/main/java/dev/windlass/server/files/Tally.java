@@ -35,17 +35,9 @@ public final class Tally {
         this.out = out;
     }
 
-    void countRow() {
-        rows++;
-    }
-
     void count(long moreRows, long skippedAmongThem) {
         rows += moreRows;
         skipped += skippedAmongThem;
-    }
-
-    void skip() {
-        skipped++;
     }
 
     public void accept(long links) {
@@ -71,10 +63,6 @@ public final class Tally {
         refused++;
         refusedByReason.merge(reason, 1L, Long::sum);
         say(row + ": " + reason + ": " + detail);
-    }
-
-    void warn(long line, String message) {
-        say("line " + line + ": warning: " + message);
     }
 
     public void say(String message) {

@@ -1,65 +1,88 @@
 package dev.windlass.server.files;
 
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.files.LinkFile.Timing;
+import dev.windlass.server.text.Excerpts;
+import dev.windlass.server.text.Times;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 
 /** Reads the times of one column, as numbers or as dates. */
 final class TimeColumn {
-    /** With two groups of thousands or more, their mark cannot be the decimal one. */
-    private static final Pattern GROUPED =
-            Pattern.compile("[0-9]{1,3}([,.' \u00a0\u202f])[0-9]{3}(\\1[0-9]{3})+((?!\\1)[.,][0-9]+)?");
-
     private final int column;
+    private final boolean important;
     private final NumericTimes numbers;
     private final Dates dates;
-    private final IsoTimes isoTimes;
+    private final ZoneId zone;
     private final boolean numbersAreDates;
+    private final boolean unitIsKnown;
     private final String description;
 
-    TimeColumn(int column, String name, Sample body, FileOptions options) {
-        this.column = column;
-        List<String> values =
-                body.values(column).stream().map(TimeColumn::ungrouped).toList();
-        numbersAreDates = options.timeScale == null
-                && !values.isEmpty()
-                && values.stream().allMatch(Dates::looksLikeDigitsOfDate);
-        numbers = NumericTimes.detect(name, values, options);
+    TimeColumn(Columns columns, Layout layout, Timing timing) {
+        FileOptions options = layout.options();
+        column = columns.of(Role.TIME);
+        important = timing != Timing.UNIMPORTANT;
+        List<String> values = layout.body().values(column);
+        Optional<TimeScale> stated =
+                Optional.ofNullable(options.timeScale).or(() -> TimeScale.ofName(columns.nameOf(Role.TIME)));
+        Optional<TimeScale> scale = stated.or(
+                () -> TimeScale.ofSizes(values.stream().filter(Sample::isNumber).toList()));
+        unitIsKnown = scale.isPresent();
+        numbersAreDates =
+                stated.isEmpty() && !values.isEmpty() && values.stream().allMatch(Dates::looksLikeDigitsOfDate);
+        numbers = new NumericTimes(scale.orElse(TimeScale.MS), unitIsKnown && stated.isEmpty(), options.zone);
         dates = new Dates(values, options);
-        isoTimes = new IsoTimes(dates::parse);
-        description = !numbersAreDates && body.mostly(column, value -> Sample.isNumber(ungrouped(value)))
-                ? numbers.scale().words()
-                : "dates, " + nameOf(options.zone) + " unless they say otherwise";
+        zone = options.zone;
+        String form = !numbersAreDates && layout.body().mostly(column, Sample::isNumber)
+                ? scale.map(TimeScale::words).orElse("numbers of no known unit")
+                : "dates, %s unless they say otherwise"
+                        .formatted(options.zone.equals(ZoneOffset.UTC) ? "UTC" : options.zone);
+        description = column == Columns.NONE ? "no time" : columns.describe(Role.TIME) + " as " + form;
     }
 
-    private static String ungrouped(String value) {
-        Matcher grouped = GROUPED.matcher(value);
-        return grouped.matches() ? value.replace(grouped.group(1), "") : value;
-    }
-
-    private static String nameOf(ZoneId zone) {
-        return zone.equals(ZoneOffset.UTC) ? "UTC" : zone.getId();
-    }
-
-    /** Returns a row's time in milliseconds since 1970, or throws a message for the user. */
+    /**
+     * Returns a row's time in milliseconds since 1970, or 0 if the file has none.
+     *
+     * @throws IllegalArgumentException if the row is to be refused
+     * @throws CommandFailure if the time matters, and its unit is not known
+     */
     long read(Row row) {
+        long millis = column == Columns.NONE ? 0 : parse(row);
+        if (millis < 0 && important) {
+            throw Times.before1970(row.text(column));
+        }
+        return millis;
+    }
+
+    private long parse(Row row) {
         int offset = row.offset(column);
         int length = row.length(column);
         long millis = numbersAreDates ? -1 : numbers.parsePlain(row.bytes(), offset, length);
         if (millis >= 0) {
-            return millis;
+            return ifUnitIsKnown(millis, row);
         }
-        millis = isoTimes.parse(row.bytes(), offset, length);
+        millis = IsoTimes.parse(row.bytes(), offset, length, zone);
         if (millis != IsoTimes.NOT_ISO) {
             return millis;
         }
-        String text = ungrouped(row.text(column).strip());
+        String text = row.text(column).strip();
         if (text.isEmpty()) {
             throw new IllegalArgumentException("the time is missing");
         }
-        return !numbersAreDates && Sample.isNumber(text) ? numbers.parse(text) : dates.parse(text);
+        return !numbersAreDates && Sample.isNumber(text)
+                ? ifUnitIsKnown(numbers.parse(text), row)
+                : Times.parseWithinJdkLimits(text, dates::parse);
+    }
+
+    private long ifUnitIsKnown(long millis, Row row) {
+        if (!unitIsKnown && important && TimeScale.magnitude(row.text(column).strip()) != 0) {
+            throw new CommandFailure("line %d: the time %s could count seconds, milliseconds or a spreadsheet's days."
+                            .formatted(row.line(), Excerpts.quote(row.text(column)))
+                    + " Add --time-unit s, --time-unit ms or --time-unit excel");
+        }
+        return unitIsKnown ? millis : 0;
     }
 
     String describe() {

@@ -1,25 +1,35 @@
 package dev.windlass.server.files;
 
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What a time that is a number counts. */
 enum TimeScale {
-    S("seconds", "1000"),
-    MS("milliseconds", "1"),
-    US("microseconds", "0.001"),
-    NS("nanoseconds", "0.000001"),
+    S("seconds", "1000", "s|secs?"),
+    MS("milliseconds", "1", "ms|msecs?|millis"),
+    US("microseconds", "0.001", "us|usecs?|micros"),
+    NS("nanoseconds", "0.000001", "ns|nsecs?|nanos"),
     /** Days since 30 December 1899, as spreadsheets count them. */
-    EXCEL("spreadsheet days", "86400000");
+    EXCEL("spreadsheet days", "86400000", "excel");
 
-    /** In seconds this is March 1973. Each finer scale starts a thousand times higher, so their ranges do not meet. */
-    static final double LEAST_EPOCH = 1e8;
+    /** From 1980 to 2100. A number that is a time in these years on one scale is far outside them on every other. */
+    private static final double FIRST_MILLIS = 315_532_800_000.0;
+
+    private static final double LAST_MILLIS = 4_102_444_800_000.0;
 
     private final String words;
     private final BigDecimal millis;
+    private final double roughMillis;
+    private final String columnNames;
 
-    TimeScale(String words, String millis) {
+    TimeScale(String words, String millis, String abbreviations) {
         this.words = words;
         this.millis = new BigDecimal(millis);
+        roughMillis = Double.parseDouble(millis);
+        columnNames = "(?i)(.*([^a-z]|time|stamp|epoch|unix)|ts)?(" + words + "|" + abbreviations + ")\\W*";
     }
 
     String words() {
@@ -30,16 +40,41 @@ enum TimeScale {
         return millis;
     }
 
-    /** Returns the scale on which a number of at least {@link #LEAST_EPOCH} is a time between 1973 and 5138. */
-    static TimeScale ofEpoch(double magnitude) {
-        if (magnitude < 1e14) {
-            return magnitude < 1e11 ? S : MS;
-        }
-        return magnitude < 1e17 ? US : NS;
+    String option() {
+        return "--time-unit " + name().toLowerCase(Locale.ROOT);
     }
 
-    static boolean looksLikeEpoch(String value) {
-        return Sample.isNumber(value) && magnitude(value) >= LEAST_EPOCH;
+    /** Returns the scale that a column's name gives, as time_ms does. */
+    static Optional<TimeScale> ofName(String name) {
+        return Stream.of(values())
+                .filter(scale -> name.matches(scale.columnNames))
+                .findFirst();
+    }
+
+    /** Returns the scale on which nearly all the numbers are Unix times. Others may count anything, from any start. */
+    static Optional<TimeScale> ofSizes(List<String> numbers) {
+        double[] sizes = numbers.stream()
+                .mapToDouble(TimeScale::magnitude)
+                .filter(size -> size > 0)
+                .sorted()
+                .toArray();
+        return Stream.of(S, MS, US, NS)
+                .filter(scale -> sizes.length > 0 && scale.isRecent(sizes[(sizes.length - 1) / 2]))
+                .filter(scale -> scale.couldCount(sizes[sizes.length / 100]))
+                .findFirst();
+    }
+
+    static boolean looksLikeUnixTime(String value) {
+        return Sample.isNumber(value) && Stream.of(S, MS, US, NS).anyMatch(scale -> scale.isRecent(magnitude(value)));
+    }
+
+    private boolean isRecent(double magnitude) {
+        return magnitude * roughMillis >= FIRST_MILLIS && magnitude * roughMillis < LAST_MILLIS;
+    }
+
+    /** Tells whether a number is nearer to this scale than to another: it is then a time between 1973 and 5138. */
+    boolean couldCount(double magnitude) {
+        return magnitude == 0 || (magnitude * roughMillis >= 1e11 && magnitude * roughMillis < 1e14);
     }
 
     static double magnitude(String number) {

@@ -1,7 +1,8 @@
 /**
  * Reads links from files as people save them, for every command that takes one.
  *
- * <p>{@link dev.windlass.server.files.LinkFile} is the way in. It works out the file's layout from a sample of its first
- * rows, reads every row into a link or a refusal, and hands the links back in the order of their windows.
+ * <p>{@link dev.windlass.server.files.LinkFile} is the way in for links, and {@link
+ * dev.windlass.server.files.RecordFile} for the input of any job. Each works out the file's layout from its first rows, stops
+ * if they can be read in two ways, turns every row into a record or a refusal, and sorts the records by window.
  */
 package dev.windlass.server.files;

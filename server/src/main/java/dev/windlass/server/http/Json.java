@@ -13,6 +13,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
@@ -26,6 +27,8 @@ public final class Json {
     static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     // A thread makes a parser for each link of a batch, and would contend for a shared pool every time.
                     .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                    // Python writes NaN for a missing number, and a field that is not read must not spoil a link.
+                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING)
                             .build())

@@ -5,7 +5,7 @@ import dev.windlass.client.Batch;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.files.FileLinks;
-import dev.windlass.server.files.SortedLinks;
+import dev.windlass.server.files.SortedRows;
 import dev.windlass.server.text.LinksCsv;
 import java.io.ByteArrayOutputStream;
 
@@ -29,12 +29,12 @@ final class FileBatches {
         }
     }
 
-    private final SortedLinks links;
+    private final SortedRows links;
     private final long lastWindow;
     private long count;
 
     /** Leaves the links after {@code lastWindow} where they are. */
-    FileBatches(SortedLinks links, long lastWindow) {
+    FileBatches(SortedRows links, long lastWindow) {
         this.links = links;
         this.lastWindow = lastWindow;
     }

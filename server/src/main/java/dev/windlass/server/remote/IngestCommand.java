@@ -9,7 +9,7 @@ import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.FileOptions;
 import dev.windlass.server.files.LinkFile;
 import dev.windlass.server.files.RecordFile;
-import dev.windlass.server.files.SortedLinks;
+import dev.windlass.server.files.SortedRows;
 import dev.windlass.server.files.Tally;
 import dev.windlass.server.jobs.InputColumns;
 import java.net.HttpURLConnection;
@@ -77,8 +77,7 @@ public final class IngestCommand extends RemoteCommand {
     }
 
     private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
-        LinkFile.Needs needs = new LinkFile.Needs(/* time= */ true, /* refuseUntimed= */ true, /* weight= */ false);
-        try (SortedLinks links = LinkFile.read(file, options, needs, window, tally)) {
+        try (SortedRows links = LinkFile.read(file, options, LinkFile.Timing.REQUIRED, window, tally)) {
             return new Upload(client, statusOnceReady(client, tally), links, tally).run(System.currentTimeMillis());
         }
     }

@@ -6,7 +6,7 @@ import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.server.files.FileLinks;
-import dev.windlass.server.files.SortedLinks;
+import dev.windlass.server.files.SortedRows;
 import dev.windlass.server.files.Tally;
 import dev.windlass.server.remote.FileBatches.Cut;
 import java.util.OptionalLong;
@@ -15,11 +15,11 @@ import java.util.OptionalLong;
 final class Upload {
     private final WindlassClient client;
     private final Status cluster;
-    private final SortedLinks links;
+    private final SortedRows links;
     private final Tally tally;
     private long answered;
 
-    Upload(WindlassClient client, Status cluster, SortedLinks links, Tally tally) {
+    Upload(WindlassClient client, Status cluster, SortedRows links, Tally tally) {
         this.client = client;
         this.cluster = cluster;
         this.links = links;

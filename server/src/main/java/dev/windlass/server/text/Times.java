@@ -3,12 +3,20 @@ package dev.windlass.server.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Times written as milliseconds since 1970, or in RFC 3339. */
 public final class Times {
     /** So many digits cannot overflow a long. */
     private static final int SAFE_DIGITS = 18;
+
+    private static final Pattern LEAP_SECOND = Pattern.compile("(?<=[0-9]:[0-9]{2}:)60");
+    private static final Pattern PAST_NANOSECONDS = Pattern.compile("(?<=:[0-9]{2}\\.[0-9]{9})[0-9]+");
+    private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
     private Times() {}
 
@@ -30,15 +38,43 @@ public final class Times {
      */
     public static long parseMillis(String text) {
         try {
+            if (text.indexOf(':') < 0) {
+                return Long.parseLong(text);
+            }
             // RFC 3339 allows a space in place of the T.
-            return text.indexOf(':') < 0
-                    ? Long.parseLong(text)
-                    : Instant.parse(text.replace(' ', 'T')).toEpochMilli();
+            long millis = parseWithinJdkLimits(
+                    text.replace(' ', 'T'), time -> Instant.parse(time).toEpochMilli());
+            if (millis < 0) {
+                throw before1970(text);
+            }
+            return millis;
         } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
             throw new IllegalArgumentException(
                     Excerpts.quote(text)
                             + " is neither whole milliseconds since 1970 nor an RFC 3339 time such as 2026-01-31T12:00:00Z",
                     e);
         }
+    }
+
+    /**
+     * Lets a parser of the JDK read the two things that RFC 3339 has and it lacks: a fraction of over nine digits, and a
+     * leap second, which counts as the second before it and so stays in its day.
+     */
+    public static long parseWithinJdkLimits(String text, ToLongFunction<String> parser) {
+        String cut = PAST_NANOSECONDS.matcher(text).replaceFirst("");
+        Matcher leap = LEAP_SECOND.matcher(cut);
+        if (leap.find()) {
+            long millis = parser.applyAsLong(leap.replaceFirst("59"));
+            if (Math.floorMod(millis, DAY_MILLIS) >= DAY_MILLIS - 1_000) {
+                return millis;
+            }
+        }
+        return parser.applyAsLong(cut);
+    }
+
+    /** Such a date is nearly always a placeholder, such as 0001-01-01. To call it late would blame its delivery. */
+    public static IllegalArgumentException before1970(String time) {
+        return new IllegalArgumentException(
+                "the time " + Excerpts.quote(time) + " is before 1970, when the first window starts");
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -46,14 +47,12 @@ class LinkFileTest {
                         "quotes and spaces",
                         CLEAN.replaceAll("[^,\n]+", "\"$0\"").replace(',', ' ')),
                 argumentSet("comments", "# it's \"ours\n% too\n" + CLEAN + "  # end\n// really\n"),
-                argumentSet("a code fence", "```csv\n" + CLEAN + "```\n"),
                 argumentSet("blank rows", "\n" + CLEAN.replace("\n", "\n  \n,,\n")),
                 argumentSet("a title", "Links of May, 2024\nExported,2024-06-01\n\n" + CLEAN),
-                argumentSet("a title and no header", "My links\n" + ROWS),
                 argumentSet("Excel's separator line", "sep=;\n" + CLEAN.replace(',', ';')),
                 argumentSet("other names", "From Account,To_Account,TimeStamp\n" + ROWS),
-                argumentSet("names of things", "customer_id,device_id,seen_at\n" + ROWS),
-                argumentSet("unknown names", "foo,bar,time\n" + ROWS),
+                argumentSet("names of things", "account_a,account_b,seen_at\n" + ROWS),
+                argumentSet("unknown names", "foo1,foo2,time\n" + ROWS),
                 argumentSet("another order", CLEAN.replaceAll("(.*),(.*),(.*)", "$3,x,$2,$1")),
                 argumentSet("a header in a comment", "# " + CLEAN.replaceAll("(.*),(.*),(.*)", "$3\t$2\t$1")),
                 argumentSet("a rating before the time", ROWS.replaceAll("(.*),(.*)", "$1,-10,$2.0")),
@@ -117,16 +116,28 @@ class LinkFileTest {
         assertThat(Reading.of("ann,bob\n1,2\n", "--header").links()).containsExactly("1|2|0|");
         assertThat(Reading.of("ann,bob\n1,2\n", "--no-header").links()).hasSize(2);
         assertThat(Reading.of("a;b,c\n", "--separator", "semicolon").links()).containsExactly("a|b,c|0|");
-        assertThat(Reading.of("Title\np,Q,r,s\n1,2,3,4\n", "--src", "q", "--dst", "1", "--time", "s")
+        assertThat(Reading.of(
+                                "Title\np,Q,r,s\n1,2,3,4\n",
+                                "--src",
+                                "q",
+                                "--dst",
+                                "1",
+                                "--time",
+                                "s",
+                                "--skip-lines",
+                                "1")
                         .links())
-                .containsExactly("2|1|4|");
+                .containsExactly("2|1|4000|");
         assertThatThrownBy(() -> Reading.of(CLEAN, "--time", "9")).hasMessageContaining("--time '9' is not a column");
     }
 
     @Test
     void rowsAddUpAndEachRefusalHasItsLine() throws IOException {
-        Reading reading = Reading.of("src,dst,time\n\"a\nb\",2,5\n# note\n1,,5\n1,,6\n1,234,5,6\n1,2,soon\n"
-                + "x".repeat(129) + ",2,5\n\n3,4,7\n");
+        Reading reading = Reading.of(
+                "src,dst,time\n\"a\nb\",2,5\n# note\n1,,5\n1,,6\n1,234,5,6\n1,2,soon\n" + "x".repeat(129)
+                        + ",2,5\n\n3,4,7\n",
+                "--time-unit",
+                "ms");
 
         assertThat(reading.links()).containsExactly("a\nb|2|5|", "3|4|7|");
         assertThat(reading.told())
@@ -159,7 +170,7 @@ class LinkFileTest {
             line += memoLines;
         }
 
-        Reading reading = Reading.of(text.toString());
+        Reading reading = Reading.of(text.toString(), "--time-unit", "ms");
 
         assertThat(reading.links()).isEqualTo(links);
         assertThat(reading.told())
@@ -169,7 +180,7 @@ class LinkFileTest {
 
     @Test
     void aQuoteThatIsNeverClosedIsFoundInAnySection() {
-        String rows = "1,2,5\n".repeat(100_000);
+        String rows = "1,2\n".repeat(100_000);
 
         assertThatThrownBy(() -> Reading.of(rows + "\"" + rows)).hasMessageContaining("line 100001 has a quote");
         assertThatThrownBy(() -> Reading.of(rows + "\"" + rows.repeat(5)))
@@ -184,28 +195,102 @@ class LinkFileTest {
                 {"src": "\\ud800", "dst": 2, "time": 5}
                 {}
                 {"src": 1, "dst": 2, "time": 5} {"src": 3, "dst": 4, "time": 5}
-                """);
+                """, "--time-unit", "ms");
 
         assertThat(reading.links()).containsExactly("9223372036854775807|2|5|card");
         assertThat(reading.told()).contains("line 2: invalid: it is not valid JSON", "4 refused");
     }
 
-    @Test
-    void doubtfulIdsAreKeptAndPointedOut() throws IOException {
-        Reading reading = Reading.of("src,dst\n1,NULL\n2,3.0\n#1001,#1002\n");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NULL",
+                "None",
+                "nan",
+                "NaT",
+                "NA",
+                "n/a",
+                "#N/A",
+                "#REF!",
+                "\\N",
+                "undefined",
+                "<nil>",
+                "(blank)",
+                "[object Object]",
+                "-",
+                "?",
+                "\" \"",
+                "card:null",
+                "card:",
+                "false",
+                "00000000-0000-0000-0000-000000000000",
+                "0x0000000000000000000000000000000000000000",
+                "0.0.0.0",
+                "card:9\0",
+                "7\u200b",
+                "7 # seen twice"
+            })
+    void aPlaceholderJoinsNoAccountsUnlessItIsAllowed(String id) throws IOException {
+        String text = "src,dst\n1,2\n3,%1$s\n%1$s,4\n".formatted(id.startsWith("#R") ? '"' + id + '"' : id);
 
-        assertThat(reading.links()).containsExactly("1|NULL|0|", "2|3.0|0|");
-        assertThat(reading.told())
-                .contains("line 2: warning: 'NULL'", "line 3: warning: '3.0'", "line 4: warning", "--no-comments");
-        assertThat(Reading.of("src,dst\n1,\uff12\n").told()).contains("full-width");
-        assertThat(Reading.of("src,dst\n1,card:9\0\n").told()).contains("control character");
-        assertThat(Reading.of("src,dst\n#1001,#1002\n", "--no-comments").links())
-                .containsExactly("#1001|#1002|0|");
+        Reading reading = Reading.of(text, "--dst-prefix", "d");
+
+        assertThat(reading.pairs()).isEqualTo("1-d2");
+        assertThat(reading.told()).contains("lines 3-4: invalid", "--allow-id", "2 refused");
+        assertThat(Reading.of(text, "--literal-ids", "--no-comments").links()).hasSize(3);
+    }
+
+    @Test
+    void anAllowedIdAllowsNoOther() throws IOException {
+        assertThat(Reading.of("src,dst\nNA,ZA\nNULL,ZA\n", "--allow-id", "NA").pairs())
+                .isEqualTo("NA-ZA");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "-1", "000", "Nancy", "nullah", "12e45678", "1.5", "10.0.0.0", "a.b@c.d", "\u674e"})
+    void anIdThatOnlyResemblesAnAccidentIsKept(String id) throws IOException {
+        assertThat(Reading.of("src,dst\n1," + id).pairs()).isEqualTo("1-" + id);
+    }
+
+    @Test
+    void aPrefixHidesNoEmptyOrOverlongId() throws IOException {
+        Reading reading = Reading.of("src,dst\n7,7\n,7\n" + "x".repeat(128) + ",7\n", "--src-prefix", "\u00e9:");
+
+        assertThat(reading.pairs()).isEqualTo("\u00e9:7-7");
+        assertThat(reading.told()).contains("line 3: invalid: src is empty", "line 4: invalid: src");
+    }
+
+    @Test
+    void aDeletionIsRefusedWhereverItsFieldFirstAppears() throws IOException {
+        String adds = "{\"src\": 1, \"dst\": 2}\n".repeat(3_000);
+
+        assertThat(Reading.of(adds + "{\"OP\": \"Delete\", \"src\": 2, \"dst\": 3}")
+                        .told())
+                .contains("line 3001: invalid: op is 'Delete'", "3000 accepted");
+        assertThat(Reading.of("op,src,dst\nc,1,2\nd,2,3\n").pairs()).isEqualTo("1-2");
+    }
+
+    @Test
+    void nanSpoilsOnlyAFieldThatIsRead() throws IOException {
+        Reading reading = Reading.of("""
+                {"src": 1, "dst": 2, "amount": NaN, "limits": [-Infinity, Infinity]}
+                {"src": 3, "dst": NaN}
+                """);
+
+        assertThat(reading.pairs()).isEqualTo("1-2");
+        assertThat(reading.told()).contains("line 2: invalid: 'NaN' is a placeholder");
+    }
+
+    @Test
+    void aTitleWithNoHeaderIsNeverDroppedInSilence() throws IOException {
+        assertThat(Reading.of("My links\n" + ROWS).told()).contains("line 1: invalid", "3 accepted");
+        assertThat(Reading.of("My links\n" + ROWS, "--skip-lines", "1").links()).isEqualTo(LINKS);
     }
 
     @Test
     void quotesKeepSpacesAndAnOptionalKindIsRead() throws IOException {
-        assertThat(Reading.of("1,2,5\n\" a \", \"b,\"\"\",6,card\n3,4,7\n").links())
+        assertThat(Reading.of("1,2,5\n\" a \", \"b,\"\"\",6,card\n3,4,7\n", "--time", "3", "--time-unit", "ms")
+                        .links())
                 .containsExactly("1|2|5|", " a |b,\"|6|card", "3|4|7|");
     }
 
@@ -213,33 +298,45 @@ class LinkFileTest {
     void undecodableIdsAreRefusedInsteadOfMerged() throws IOException {
         byte[] latin = "src,dst\nJos\u00e9,1\nJos\u00e8,2\n".getBytes(ISO_8859_1);
 
-        assertThat(Reading.of(latin, Reading.TIMES).told()).contains("line 2: invalid", "--encoding", "0 accepted");
-        assertThat(Reading.of(latin, Reading.TIMES, "--encoding", "windows-1252")
-                        .links())
+        assertThat(Reading.of(latin).told()).contains("lines 2-3: invalid", "--encoding", "0 accepted");
+        assertThat(Reading.of(latin, "--encoding", "windows-1252").links())
                 .containsExactly("Jos\u00e9|1|0|", "Jos\u00e8|2|0|");
-        assertThat(Reading.of(("\ufeff" + CLEAN).getBytes(UTF_16LE), Reading.TIMES)
-                        .links())
-                .isEqualTo(LINKS);
+        assertThat(Reading.of(("\ufeff" + CLEAN).getBytes(UTF_16LE)).links()).isEqualTo(LINKS);
     }
 
     @Test
     void gzipIsReadAndACutOneIsRefused() throws IOException {
-        ByteArrayOutputStream packed = new ByteArrayOutputStream();
-        try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
-            gzip.write(CLEAN.getBytes(UTF_8));
-        }
-        byte[] cut = Arrays.copyOf(packed.toByteArray(), packed.size() - 9);
+        byte[] packed = gzip(CLEAN);
+        byte[] cut = Arrays.copyOf(packed, packed.length - 9);
 
-        assertThat(Reading.of(packed.toByteArray(), Reading.TIMES).links()).isEqualTo(LINKS);
-        assertThatThrownBy(() -> Reading.of(cut, Reading.TIMES)).hasMessageContaining("cut short");
+        assertThat(Reading.of(packed).links()).isEqualTo(LINKS);
+        assertThatThrownBy(() -> Reading.of(cut)).hasMessageContaining("cut short");
     }
 
     @Test
-    void theThirdColumnIsAWeightWhenOneIsWanted() throws IOException {
-        Reading reading = Reading.of("1 2 0.5\n2 3\n3 4 7\n".getBytes(UTF_8), new LinkFile.Needs(false, false, true));
+    void aDamagedLaterGzipMemberStopsTheFile() throws IOException {
+        byte[] first = gzip("src,dst\n1,2\n");
+        byte[] both = ArrayUtils.addAll(first, gzip("3,4\n"));
 
-        assertThat(reading.links()).containsExactly("1|2|0|", "2|3|0|", "3|4|0|");
-        assertThat(Stream.of(0, 1, 2).map(row -> FileLinks.weight(reading.rows(), row)))
-                .containsExactly(0.5, 1.0, 7.0);
+        assertThat(Reading.of(both).pairs()).isEqualTo("1-2 3-4");
+        for (int length = first.length + 1; length < both.length; length++) {
+            byte[] cut = Arrays.copyOf(both, length);
+            assertThatThrownBy(() -> Reading.of(cut)).hasMessageContaining("gzip data is damaged");
+        }
+        // The two magic bytes, the method, the data and the checksum.
+        for (int at :
+                new int[] {first.length, first.length + 1, first.length + 2, first.length + 11, both.length - 6}) {
+            byte[] flipped = both.clone();
+            flipped[at] ^= 1;
+            assertThatThrownBy(() -> Reading.of(flipped)).hasMessageContaining("gzip data is damaged");
+        }
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
+            gzip.write(text.getBytes(UTF_8));
+        }
+        return packed.toByteArray();
     }
 }

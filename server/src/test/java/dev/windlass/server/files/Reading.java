@@ -13,24 +13,33 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 
 /** What reading some bytes as a file gave: links as {@code src|dst|time|kind}, and all that the user was told. */
 record Reading(List<String> links, Rows rows, String told) {
-    static final LinkFile.Needs TIMES = new LinkFile.Needs(true, false, false);
-
     static Reading of(String text, String... options) throws IOException {
-        return of(text.getBytes(UTF_8), TIMES, options);
+        return of(text.getBytes(UTF_8), options);
     }
 
-    static Reading of(byte[] bytes, LinkFile.Needs needs, String... arguments) throws IOException {
+    static Reading of(byte[] bytes, String... options) throws IOException {
+        return read(bytes, LinkFile.Timing.UNIMPORTANT, options);
+    }
+
+    /** Reads as a command does whose result depends on the times. */
+    static Reading timed(String text, String... options) throws IOException {
+        return read(text.getBytes(UTF_8), LinkFile.Timing.REQUIRED, options);
+    }
+
+    private static Reading read(byte[] bytes, LinkFile.Timing timing, String... arguments) throws IOException {
         FileOptions options = new FileOptions();
         new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
         StringWriter told = new StringWriter();
         Tally tally = new Tally(new PrintWriter(told));
         Path file = Files.write(Files.createTempFile("links", ""), bytes);
         Rows rows = new Rows(FileLinks.WIDTH);
-        try (SortedLinks sorted = LinkFile.read(file.toString(), options, needs, Duration.ofDays(100_000), tally)) {
+        try (SortedRows sorted = LinkFile.read(file.toString(), options, timing, Duration.ofDays(100_000), tally)) {
             while (sorted.hasNext()) {
                 sorted.take(rows, Integer.MAX_VALUE);
             }
@@ -47,5 +56,12 @@ record Reading(List<String> links, Rows rows, String told) {
                     + kind);
         }
         return new Reading(links, rows, told.toString());
+    }
+
+    /** Returns the links' accounts, as {@code src-dst src-dst}. */
+    String pairs() {
+        return IntStream.range(0, rows.size())
+                .mapToObj(row -> LinkEnd.SRC.id(rows, row) + "-" + LinkEnd.DST.id(rows, row))
+                .collect(Collectors.joining(" "));
     }
 }

@@ -21,14 +21,14 @@ class TimeColumnTest {
             1706708096                      | 2024-01-31T13:34:56Z
             1706708099.9999999              | 2024-01-31T13:34:59.999Z
             1706708096,5                    | 2024-01-31T13:34:56.500Z
-            1,706,708,096.5                 | 2024-01-31T13:34:56.500Z
-            1.706.708.096,5                 | 2024-01-31T13:34:56.500Z
             1.706708096e9                   | 2024-01-31T13:34:56Z
             1706708096789                   | 2024-01-31T13:34:56.789Z
             1706708096789999                | 2024-01-31T13:34:56.789Z
             1706708096789999999             | 2024-01-31T13:34:56.789Z
-            59999                           | 1970-01-01T00:00:59.999Z
-            59.999                          | 1970-01-01T00:00:59.999Z
+            2016-12-31T23:59:60Z            | 2016-12-31T23:59:59Z
+            2016-12-31 15:59:60.5-08:00     | 2016-12-31T23:59:59.500Z
+            2024-01-31T13:34:56.789999999999Z | 2024-01-31T13:34:56.789Z
+            2024/1/31 13:34:56.789999999999 | 2024-01-31T13:34:56.789Z
             2024-01-31T13:34:56.789123Z     | 2024-01-31T13:34:56.789Z
             2024-01-31t13:34:56z            | 2024-01-31T13:34:56Z
             2024-01-31 19:04:56+05:30       | 2024-01-31T13:34:56Z
@@ -57,7 +57,9 @@ class TimeColumnTest {
                 "2024-02-30",
                 "2024-01-31T25:00:00Z",
                 "2024-01-31T13:61:00Z",
+                "2024-01-31T13:34:60Z",
                 "1.7E+12",
+                "1,706,708,096.5",
                 "1706708096000",
                 "1e99",
                 "n/a"
@@ -86,6 +88,32 @@ class TimeColumnTest {
     void aColumnsNameGivesItsUnit() throws IOException {
         assertThat(Reading.of("src,dst,time (s)\n1,2,60\n").links()).containsExactly("1|2|60000|");
         assertThat(Reading.of("src,dst,time_ms\n1,2,500000000\n").links()).containsExactly("1|2|500000000|");
+        assertThat(Reading.of("src,dst,time_milliseconds\n1,2,60\n").links()).containsExactly("1|2|60|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20", "59.999", "59999", "30000000000", "202401311334"})
+    void aNumberThatIsNoUnixTimeNeedsItsUnit(String text) {
+        assertThatThrownBy(() -> times(List.of("0", text)))
+                .hasMessageContaining("line 3: the time '" + text + "'")
+                .hasMessageContaining("--time-unit s");
+    }
+
+    @Test
+    void aGivenUnitIsNeverIgnored() throws IOException {
+        assertThat(times(List.of("59.999"), "--time-unit", "s")).containsExactly(59_999L);
+        assertThat(times(List.of("59999"), "--time-unit", "ms")).containsExactly(59_999L);
+        assertThat(Reading.of("1 2 20\n2 3 40\n", "--time-unit", "s").links())
+                .containsExactly("1|2|20000|", "2|3|40000|");
+        assertThatThrownBy(() -> Reading.of("src,dst,step\n1,2,20\n", "--time-unit", "s"))
+                .hasMessageContaining("Name it with --time");
+    }
+
+    @Test
+    void aTimeBefore1970IsInvalid() throws IOException {
+        assertThat(Reading.timed("src,dst,time\n1,2,1969-12-31\n3,4,1970-01-01\n")
+                        .told())
+                .contains("line 2: invalid: the time '1969-12-31' is before 1970", "1 accepted");
     }
 
     @ParameterizedTest
@@ -107,7 +135,7 @@ class TimeColumnTest {
     }
 
     private static List<Long> times(List<String> texts, String... options) throws IOException {
-        return Reading.of("src;dst;time\n1;2;" + String.join("\n1;2;", texts), options).links().stream()
+        return Reading.timed("src;dst;time\n1;2;" + String.join("\n1;2;", texts), options).links().stream()
                 .map(link -> Long.valueOf(link.substring("1|2|".length(), link.length() - 1)))
                 .toList();
     }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,59 @@ class RunCommandTest {
         assertThat(run.err())
                 .contains("line 3: invalid: the weight must be", "line 4: invalid: dst is not a value of type long");
         assertThat(run.exitCode()).isEqualTo(3);
+    }
+
+    /** A slash stands for a line end. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1 2 0.5/2 3/3 4 7                       |                                    | 1,0.0 2,0.5 3,1.5 4,8.5
+            1,2,5/2,3,1                             |                                    | 1,0.0 2,5.0 3,6.0
+            src,dst,miles/1,2,7                     | --weight miles                     | 1,0.0 2,7.0
+            src,dst,miles/1,2,7                     | --weight none                      | 1,0.0 2,1.0
+            1 2 20/1 3 90000                        | --time-unit s                      | 1,0.0 3,1.0
+            1 2 0.5 20/1 3 2.5 90000                | --time-unit s                      | 1,0.0 3,2.5
+            src,dst/1,2                             | --dst-prefix 9                     | 1,0.0 92,1.0
+            """)
+    void weightsAndTimesAreReadAsTheOptionsSay(String lines, @Nullable String options, String rows) throws IOException {
+        CommandRun run = sssp(lines, options);
+
+        assertThat(run.out().lines().skip(1)).as(run.err()).containsExactlyInAnyOrder(rows.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            src,dst,miles/1,2,7                     |                 | --weight
+            src,dst,cost,distance/1,2,7,8           |                 | --weight
+            1 2 3/2 3 4 5/3 1                       |                 | adjacency list
+            1700000000 1 2/1700000020 2 3           |                 | --src and --dst
+            src,dst,time/1,2,20                     |                 | --time-unit
+            1 2 0.5 20                              | --window 1m     | --time-unit
+            """)
+    void aFileWithTwoReadingsStops(String lines, @Nullable String options, String cause) throws IOException {
+        CommandRun run = sssp(lines, options);
+
+        assertThat(run.err()).contains(cause);
+        assertThat(run.exitCode()).isOne();
+    }
+
+    @Test
+    void aJobsOwnRecordsMeetTheSameRefusals() throws IOException {
+        String points = file("{\"x\": 1, \"y\": 2, \"z\": NaN}\n{\"x\": 9, \"y\": 9, \"op\": \"delete\"}\n");
+        assertThat(CommandRun.of("run", "kmeans", points, "--param", "k=1").out())
+                .contains(",1.0,2.0\n");
+
+        String joined = file("x,y\n1,2\nx,y\n3,4\ny,x\n5,6\n");
+        assertThat(CommandRun.of("run", "kmeans", joined, "--param", "k=1").err())
+                .contains("line 5, 'y,x', is another header");
+    }
+
+    private CommandRun sssp(String lines, @Nullable String options) throws IOException {
+        List<String> arguments =
+                new ArrayList<>(List.of("run", "sssp", file(lines.replace('/', '\n')), "--param=source=1"));
+        if (options != null) {
+            arguments.addAll(List.of(options.split(" ", -1)));
+        }
+        return CommandRun.of(arguments.toArray(String[]::new));
     }
 
     @ParameterizedTest

@@ -106,6 +106,20 @@ class EncodingTest {
         });
     }
 
+    @Test
+    void nanSpoilsOnlyAFieldThatIsRead() {
+        String lines = """
+                {"src":1,"dst":2,"time":3,"amount":NaN,"limits":[-Infinity,Infinity]}
+                {"src":1,"dst":NaN,"time":3}
+                {"src":1,"dst":2,"time":Infinity}
+                """;
+
+        Batch batch = Encoding.JSON_LINES.decode(lines.getBytes(UTF_8));
+
+        assertThat(linksOf(batch)).containsExactly(link("1", "2", 3, ""));
+        assertThat(batch.invalid()).extracting(Batch.Invalid::index).containsExactly(1, 2);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"\"c\"", "\"insert\"", "\"deposit\"", "null", "7", "{\"op\":\"d\"}"})
     void anOpThatIsNoDeletionIsIgnored(String op) {

@@ -74,15 +74,21 @@ class RemoteCommandsIT {
                 x/1;;660000;card
                 x3;x/1;600000;device
                 x4;x5;99999999999999;card
+                x6;x7;1969-12-31;card
                 """);
 
         CommandRun ingest = windlass("ingest", file.toString());
 
         assertThat(ingest.out())
                 .isEqualToIgnoringNewLines(
-                        "6 rows read: 2 accepted, 3 refused (1 future, 1 invalid, 1 late), 1 skipped");
+                        "7 rows read: 2 accepted, 4 refused (1 future, 2 invalid, 1 late), 1 skipped");
         assertThat(ingest.err())
-                .contains("line 3: late", "line 4: invalid", "line 6: future", "Window 11 is published");
+                .contains(
+                        "line 3: late",
+                        "line 4: invalid",
+                        "line 6: future",
+                        "line 7: invalid",
+                        "Window 11 is published");
         assertThat(ingest.exitCode()).isEqualTo(Tally.SOME_REFUSED);
         assertThat(windlass("account", "x3", "x9").out()).isEqualTo("account,label,size\nx3,\" x,2\",3\nx9,,0\n");
         assertThat(windlass("account", "x3", "--window", "10").out()).endsWith("x3,x/1,2\n");
@@ -106,12 +112,12 @@ class RemoteCommandsIT {
                 IntStream.range(0, 1_000_000)
                         .mapToObj(row -> -random.nextInt(1, 500) + ",-1," + (100 + row % 20) * MINUTE + "\n")
                         .collect(joining()));
-        try (Launch first = Launch.start(folder, "ingest", file, "--url", url)) {
+        try (Launch first = Launch.start(folder, "ingest", file, "--time-unit=ms", "--url", url)) {
             awaitClosed(100);
             first.process().destroyForcibly();
         }
 
-        CommandRun second = windlass("ingest", file.toString());
+        CommandRun second = windlass("ingest", file.toString(), "--time-unit=ms");
 
         assertThat(second.out()).startsWith("1000000 rows read: 1000000 accepted, 0 refused");
         assertLinksInEach(100, 120, 50_000);
@@ -167,7 +173,14 @@ class RemoteCommandsIT {
 
     private static Launch ingest(Path file, String heap) throws IOException {
         return Launch.startWith(
-                Map.of("WINDLASS_JAVA_OPTS", heap), Launch.LAUNCHER, folder, "ingest", file, "--url", url);
+                Map.of("WINDLASS_JAVA_OPTS", heap),
+                Launch.LAUNCHER,
+                folder,
+                "ingest",
+                file,
+                "--time-unit=ms",
+                "--url",
+                url);
     }
 
     private static void awaitClosed(long window) {

@@ -30,7 +30,9 @@ class SpellingTest {
         "1970-01-01T00:01:00Z,60000",
         "1970-01-01t00:00:59.9999z,59999",
         "1970-01-01 01:01:00+01:00,60000",
-        "1969-12-31T23:59:59.9995Z,-1"
+        "1970-01-01T00:00:59.999999999999Z,59999",
+        "1972-06-30T23:59:60Z,78796799000",
+        "1972-06-30T15:59:60.5-08:00,78796799500"
     })
     void readsTimes(String text, long millis) {
         assertThat(Times.parseMillis(text)).isEqualTo(millis);
@@ -38,9 +40,25 @@ class SpellingTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"", "1.5", "9223372036854775808", "1970-01-01", "1970-01-01T00:00:00", "2026-02-30T00:00:00Z"})
+            strings = {
+                "",
+                "1.5",
+                "9223372036854775808",
+                "1970-01-01",
+                "1970-01-01T00:00:00",
+                "2026-02-30T00:00:00Z",
+                "2026-01-31T12:00:60Z"
+            })
     void refusesOtherTimes(String text) {
         assertThatIllegalArgumentException().isThrownBy(() -> Times.parseMillis(text));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1969-12-31T23:59:59.9995Z", "0001-01-01T00:00:00Z", "1970-01-01T00:00:00+01:00"})
+    void saysThatADateIsBefore1970(String text) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Times.parseMillis(text))
+                .withMessageContaining("before 1970");
     }
 
     @Test

@@ -11,7 +11,7 @@ import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SortedLinksTest {
+class SortedRowsTest {
     private record Entry(long window, long line, String text) {}
 
     @ParameterizedTest
@@ -21,7 +21,7 @@ class SortedLinksTest {
         for (long runBytes : new long[] {1, 200_000, Long.MAX_VALUE}) {
             Random random = new Random(seed);
             List<Entry> expected = new ArrayList<>();
-            try (SortedLinks sorted = new SortedLinks(1_000, runBytes)) {
+            try (SortedRows sorted = new SortedRows(FileLinks.WIDTH, 1_000, runBytes)) {
                 for (int block = 0; block < 20; block++) {
                     sorted.add(randomBlock(random, expected));
                 }
@@ -40,14 +40,14 @@ class SortedLinksTest {
             long time = random.nextLong(-5_000, 40_000);
             Entry entry =
                     new Entry(Math.floorDiv(time, 1_000), entries.size(), random.nextInt(4) == 0 ? "id" + time : "");
-            FileLinks.set(rows, rows.add(time), entry.line(), 1);
+            FileLinks.setLine(rows, rows.add(time), entry.line());
             rows.appendBytes(entry.text().getBytes(UTF_8), 0, entry.text().length());
             entries.add(entry);
         }
         return rows;
     }
 
-    private static List<Entry> takeAll(SortedLinks sorted, Random random) {
+    private static List<Entry> takeAll(SortedRows sorted, Random random) {
         List<Entry> taken = new ArrayList<>();
         while (sorted.hasNext()) {
             long window = sorted.nextWindow();

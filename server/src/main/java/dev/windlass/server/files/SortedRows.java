@@ -18,24 +18,25 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file's links, taken in the order of their windows and, within a window, of their lines.
+ * A file's links, or a job's records, taken in the order of their windows and, within a window, of their lines.
  *
  * <p>This is a merge sort: runs of a bounded size are sorted and spooled, and only one block of each is then in memory.
  * The order does not depend on the size of the runs, so the same file always gives the same sequence.
  */
-public final class SortedLinks implements AutoCloseable {
+public final class SortedRows implements AutoCloseable {
     static final int BLOCK_ROWS = 2_048;
     static final long RUN_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+    private final int width;
     private final long windowMillis;
     private final long runBytes;
     private final Spool spool = new Spool();
     private final Queue<Run> runs =
             new PriorityQueue<>(Comparator.<Run>comparingLong(run -> run.window).thenComparingInt(run -> run.number));
-    private Rows unsorted = new Rows(FileLinks.WIDTH);
+    private Rows unsorted;
 
     /** Takes turns with {@link #unsorted}, since memory that the process has not used yet costs more than the copying. */
-    private Rows spilled = new Rows(FileLinks.WIDTH);
+    private Rows spilled;
 
     /** The run being sorted while the next is read. Until it is done, it alone touches the spool and the runs. */
     private CompletableFuture<?> spilling = CompletableFuture.completedFuture(null);
@@ -44,7 +45,10 @@ public final class SortedLinks implements AutoCloseable {
     private long hashHigh;
     private long hashLow;
 
-    SortedLinks(long windowMillis, long runBytes) {
+    SortedRows(int width, long windowMillis, long runBytes) {
+        this.width = width;
+        unsorted = new Rows(width);
+        spilled = new Rows(width);
         this.windowMillis = windowMillis;
         this.runBytes = runBytes;
     }
@@ -52,7 +56,7 @@ public final class SortedLinks implements AutoCloseable {
     /** Copies in links. All are added before any is taken. */
     void add(Rows links) {
         for (int row = 0; row < links.size(); row++) {
-            for (int field = 0; field < LinkRows.WIDTH; field++) {
+            for (int field = 0; field < Math.min(width, LinkRows.WIDTH); field++) {
                 hash(links.get(row, field));
             }
             if (links.bytesLength(row) > 0) {
@@ -123,10 +127,10 @@ public final class SortedLinks implements AutoCloseable {
         int count = links.size();
         long[] order = orderOf(links);
         Run run = new Run(runs.size());
-        Rows reused = new Rows(FileLinks.WIDTH);
+        Rows reused = new Rows(width);
         for (int from = 0; from < count; from += BLOCK_ROWS) {
             int to = Math.min(count, from + BLOCK_ROWS);
-            Rows block = spill ? reused : new Rows(FileLinks.WIDTH, to - from);
+            Rows block = spill ? reused : new Rows(width, to - from);
             block.truncate(0);
             if (order == null) {
                 block.addRange(links, from, to);
@@ -167,7 +171,7 @@ public final class SortedLinks implements AutoCloseable {
     private final class Run {
         final int number;
         final Queue<Supplier<Rows>> blocks = new ArrayDeque<>();
-        Rows block = new Rows(FileLinks.WIDTH);
+        Rows block = new Rows(width);
         int position;
         long window;
 

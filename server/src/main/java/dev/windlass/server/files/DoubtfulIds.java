@@ -1,0 +1,87 @@
+package dev.windlass.server.files;
+
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.text.Excerpts;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
+
+/**
+ * Keeps out ids that are almost surely accidents. One NULL on many rows would join all their accounts, and 7.0 would
+ * split account 7 in two. None is ever mended, since over HTTP the same text names an account of its own.
+ */
+final class DoubtfulIds {
+    private static final Set<String> PLACEHOLDERS =
+            Set.of(("|null|nil|none|nan|nat|na|n/a|n.a|\\n|inf|infinity|undefined"
+                            + "|unknown|missing|blank|empty|not set|not available|object object|true|false|total|grand total")
+                    .split("\\|", -1));
+
+    private static final String WRAPPING = "<>()[]{}\"'-\u2013\u2014?._* ";
+    private static final Pattern ERROR_OR_ZEROS = Pattern.compile("#[A-Z/0]+[!?]|#N/A|(0x)?0[-0:]{11,}|0\\.0\\.0\\.0");
+
+    private static final Pattern REFORMATTED = Pattern.compile("-?[0-9]+[.,]0+|-?[0-9]([.,][0-9]+)?[eE]\\+[0-9]+"
+            + "|-?[0-9]\\.[0-9]+[eE][0-9]+|-?[1-9][0-9]{0,2}([,\u00a0\u202f][0-9]{3})+(\\.0+)?|[\uff10-\uff19]+");
+
+    /** A line end can only be inside quotes, where it was meant. The joiners are part of some scripts and of emoji. */
+    private static final Pattern STRAY = Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\r\n\u200c\u200d]]|\\s#\\s");
+
+    private DoubtfulIds() {}
+
+    /** Also in brackets, and after a prefix that was put before whatever the column held, as in card:None. */
+    static boolean isPlaceholder(String id) {
+        String word = StringUtils.strip(id.substring(id.lastIndexOf(':') + 1), WRAPPING);
+        return PLACEHOLDERS.contains(word.toLowerCase(Locale.ROOT))
+                || ((id.startsWith("#") || id.startsWith("0"))
+                        && ERROR_OR_ZEROS.matcher(id).matches());
+    }
+
+    /**
+     * Looks at an id that is not an integer.
+     *
+     * @throws IllegalArgumentException if its row is to be refused
+     * @throws CommandFailure if a program has rewritten it, and so probably its whole column
+     */
+    static void check(Row row, int column, FileOptions options) {
+        if (options.literalIds || isOrdinary(row, column)) {
+            return;
+        }
+        String id = row.text(column);
+        if (options.allowedIds.contains(id)) {
+            return;
+        }
+        refusePlaceholder(id);
+        if (STRAY.matcher(id).find()) {
+            throw refusal(id, "holds an invisible character or a comment");
+        }
+        if (REFORMATTED.matcher(id).matches()) {
+            throw new CommandFailure("line %d: the id %s is a number that a spreadsheet or data frame has reformatted."
+                            .formatted(row.line(), Excerpts.quote(id))
+                    + " Export ids as text, or add --literal-ids to take them as they are spelled");
+        }
+    }
+
+    static void refusePlaceholder(String id) {
+        if (isPlaceholder(id)) {
+            throw refusal(id, "is a placeholder");
+        }
+    }
+
+    private static IllegalArgumentException refusal(String id, String problem) {
+        return new IllegalArgumentException("%1$s %2$s. If it is an account, add --allow-id %1$s or --literal-ids"
+                .formatted(Excerpts.quote(id), problem));
+    }
+
+    /** Clears most ids, such as card:17, without a pattern, which would cost more than reading their row. */
+    private static boolean isOrdinary(Row row, int column) {
+        boolean numbered = false;
+        for (int at = row.offset(column), end = at + row.length(column); at < end; at++) {
+            byte b = row.bytes()[at];
+            if (b <= ' ' || b == '+' || b == ',' || b == '.' || b == Byte.MAX_VALUE) {
+                return false;
+            }
+            numbered = (numbered && b != ':') || (b >= '1' && b <= '9');
+        }
+        return numbered;
+    }
+}

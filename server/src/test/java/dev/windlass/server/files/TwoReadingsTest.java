@@ -1,0 +1,107 @@
+package dev.windlass.server.files;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.server.CommandFailure;
+import java.io.IOException;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A file that can be read in two ways stops with the cause and an option, and that option settles it. */
+class TwoReadingsTest {
+    /** A slash stands for a line end. Links are given by their accounts. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1700000000 5 6/1700000020 6 7/1700000040 5 7 | --src and --dst   | --time 1                    | 5-6 6-7 5-7
+            20 5 6/40 6 7                      | --src and --dst             | --src 2 --dst 3             | 5-6 6-7
+            1700000000,4111111111,4012888888   | --src and --dst             | --time 1                    | 4111111111-4012888888
+            0,1,x/1,1,y/2,0,y                  | --src and --dst             | --src 2 --dst 3             | 1-x 1-y 0-y
+            t1,5,6,1700000000/t2,6,7,1700000020 | --src and --dst            | --src 2 --dst 3             | 5-6 6-7
+            a,x,20,card/b,x,40,card            | --src and --dst             | --time-unit s               | a-x b-x
+            a -> b/b -> c                      | --src and --dst             | --src 1 --dst 3             | a-b b-c
+            1 2 3/2 3 1/3 1 2                  | --src and --dst             | --src 1 --dst 2             | 1-2 2-3 3-1
+            1 2/2 3 4 5/3 1                    | adjacency list              | --src 1 --dst 2             | 1-2 3-1
+            3 2/1 2 0.5/2 3 0.5                | --skip-lines N              | --skip-lines 1              | 1-2 2-3
+            from,to/r1,5,6/r2,6,7              | 2 names for 3 values        | --skip-lines 1 --src 2 --dst 3 | 5-6 6-7
+            id,account,sum,time/1,7,50,0       | --src and --dst             | --src 1 --dst 2             | 1-7
+            user_id,card_id/1,2/2,1            | two kinds of id             | --dst-prefix c              | 1-c2 2-c1
+            user_id,card_id/1,4/5,2            | two kinds of id             | --src-prefix u              | u1-4 u5-2
+            user,device/A1,B1/B1,A2            | --src 1 --dst 2             | --src 1 --dst 2             | A1-B1 B1-A2
+            `# a two-mode network/1 1/2 1`     | two kinds of id             | --src-prefix p              | p1-1 p2-1
+            ann,bob/cy,di/from,to/ed,fay       | a title or a link           | --no-header                 | ann-bob cy-di from-to ed-fay
+            buyer,seller/c:1,c:2               | a header or a link          | --header                    | c:1-c:2
+            ann,bob,soon/cy,di,2024-01-01      | a header or a link          | --header                    | cy-di
+            src,dst,n/1,2,9/n,dst,src/9,4,3    | line 3, 'n,dst,src', is another header | --skip-lines 2   | 3-4
+            src,dst/1,2/Target,Source/4,3      | another header              | --skip-lines 2              | 3-4
+            u1,u2,time/a,b,0/u2,u1,time/d,c,0  | another header              | --skip-lines 2              | d-c
+            src,dst/1,2/#3,4                   | line 3, '#3,4', could be a comment | --comments           | 1-2
+            src,dst/1,2/#3,4                   | a comment or a row          | --no-comments               | 1-2 #3-4
+            (1, 2)/(2, 3)                      | brackets                    | --separator comma           | (1-2) (2-3)
+            a;b,c;d/e;f,g;h                    | --separator                 | --separator comma           | a;b-c;d e;f-g;h
+            src,dst/1,2/3,4.0                  | line 3: the id '4.0'        | --literal-ids               | 1-2 3-4.0
+            src,dst/1.23457E+15,2              | reformatted                 | --literal-ids               | 1.23457E+15-2
+            src;dst/1,2E+15;2                  | reformatted                 | --literal-ids               | 1,2E+15-2
+            src,dst/1e+05,2                    | reformatted                 | --allow-id 1e+05            | 1e+05-2
+            src;dst/1,000;2                    | reformatted                 | --literal-ids               | 1,000-2
+            {"src": 1, "dst": 2.0}             | reformatted                 | --literal-ids               | 1-2.0
+            """)
+    void stopsUntilAnOptionSettlesIt(String lines, String cause, String options, String links) throws IOException {
+        String text = lines.replace('/', '\n');
+
+        assertThatThrownBy(() -> Reading.of(text))
+                .isInstanceOf(CommandFailure.class)
+                .hasMessageContaining(cause);
+        assertThat(Reading.of(text, options.split(" ", -1)).pairs()).isEqualTo(links);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            user_id,card_id/1,901/2,902        | 1-901 2-902
+            user_id,card_id/u1,c1/u2,c1        | u1-c1 u2-c1
+            node_1,node_2/1,2/2,3              | 1-2 2-3
+            src_ip,dst_ip,time/a,b,0/b,c,0     | a-b b-c
+            ,src,dst/0,5,6/1,6,7               | 5-6 6-7
+            2024-01-01,5,6/2024-01-02,7,8      | 5-6 7-8
+            5 6 0.5/7 8 NaN                    | 5-6 7-8
+            1,2,0/2,3,60000                    | 1-2 2-3
+            ann,bob,card/bob,cy,wire           | ann-bob bob-cy
+            """)
+    void oneReadingNeedsNoOption(String lines, String links) throws IOException {
+        assertThat(Reading.of(lines.replace('/', '\n')).pairs()).isEqualTo(links);
+    }
+
+    @Test
+    void longFilesAreJudgedLikeShortOnes() throws IOException {
+        Random random = new Random(1);
+        IntFunction<String> pair = _ -> random.nextInt(75) + " " + random.nextInt(75);
+
+        assertThatThrownBy(() -> Reading.of(rows(row -> 20 * row + " " + pair.apply(row))))
+                .hasMessageContaining("--src");
+        assertThatThrownBy(() -> Reading.of(rows(row -> row + " " + pair.apply(row))))
+                .hasMessageContaining("--src");
+        assertThat(Reading.of(rows(row -> pair.apply(row) + " " + random.nextInt(5)))
+                        .links())
+                .hasSize(5_000);
+    }
+
+    @Test
+    void whatShowsOnlyAfterTheSampleStopsTheFileToo() {
+        String start =
+                "user_id,card_id\n" + rows(row -> row + "," + (900_000 + row)).repeat(20);
+
+        assertThatThrownBy(() -> Reading.of(start + "7,8\n")).hasMessageContaining("--src-prefix");
+        assertThatThrownBy(() -> Reading.of(start + "7,900001.0\n" + start))
+                .hasMessageContaining("line 100002: the id");
+        assertThatThrownBy(() -> Reading.of(start + "card_id,user_id\n")).hasMessageContaining("another header");
+    }
+
+    private static String rows(IntFunction<String> row) {
+        return IntStream.range(0, 5_000).mapToObj(row).collect(joining("\n", "", "\n"));
+    }
+}
