@@ -8,9 +8,12 @@ import java.util.function.IntPredicate;
 final class BlockReader {
     private static final int BLOCK_ROWS = 256;
 
+    /** Searches come back to the same blocks. A prime, so that those a power of two apart do not displace each other. */
+    private static final int KEPT_BLOCKS = 61;
+
     private final ArchiveView archive;
-    private Rows block = new Rows(1);
-    private int blockStart;
+    private final Rows[] blocks = new Rows[KEPT_BLOCKS];
+    private final int[] starts = new int[KEPT_BLOCKS];
 
     BlockReader(ArchiveView archive) {
         this.archive = archive;
@@ -25,14 +28,12 @@ final class BlockReader {
     }
 
     long get(int row, int field) {
-        int rowInBlock = fetch(row);
-        return block.get(rowInBlock, field);
+        return blockOf(row).get(row % BLOCK_ROWS, field);
     }
 
     /** Adds a copy of a row to others, and returns its number there. */
     int copy(int row, Rows out) {
-        int rowInBlock = fetch(row);
-        return out.addCopy(block, rowInBlock);
+        return out.addCopy(blockOf(row), row % BLOCK_ROWS);
     }
 
     /** Returns the first row from {@code from} that matches, or else {@code to}. All rows after a match must match too. */
@@ -59,11 +60,13 @@ final class BlockReader {
         return firstMatch((int) (from + reach / 2), (int) Math.min(size(), from + reach), matches);
     }
 
-    private int fetch(int row) {
-        if (row < blockStart || row >= blockStart + block.size()) {
-            blockStart = row - row % BLOCK_ROWS;
-            block = archive.read(blockStart, Math.min(blockStart + BLOCK_ROWS, archive.size()));
+    private Rows blockOf(int row) {
+        int start = row - row % BLOCK_ROWS;
+        int place = row / BLOCK_ROWS % KEPT_BLOCKS;
+        if (blocks[place] == null || starts[place] != start) {
+            starts[place] = start;
+            blocks[place] = archive.read(start, Math.min(start + BLOCK_ROWS, archive.size()));
         }
-        return row - blockStart;
+        return blocks[place];
     }
 }

@@ -67,8 +67,8 @@ final class EarliestLinks {
         long window = request.get(asked, 1);
         int row = archive.firstMatch(0, archive.size(), other -> archive.get(other, Corrections.WINDOW) >= window);
         int end = archive.firstMatchNear(row, other -> archive.get(other, Corrections.WINDOW) > window);
-        while (row < end) {
-            int pass = Corrections.pass(archive.get(row, Corrections.ORDER));
+        for (int pass = 0; row < end; pass++) {
+            pass = Math.max(pass, Corrections.pass(archive.get(row, Corrections.ORDER)));
             long order = Corrections.order(pass, key);
             row = archive.firstMatch(row, end, other -> archive.get(other, Corrections.ORDER) >= order);
             for (; row < end && archive.get(row, Corrections.ORDER) == order; row++) {
@@ -78,7 +78,6 @@ final class EarliestLinks {
                     answer.set(archive.copy(row, answer), ANSWER_NUMBER, request.get(asked, REQUEST_NUMBER));
                 }
             }
-            row = archive.firstMatch(row, end, other -> Corrections.pass(archive.get(other, Corrections.ORDER)) > pass);
         }
     }
 }
