@@ -54,10 +54,16 @@ bytes after the last member. The test cuts a second member at every length.
 
 ## Size
 
-The new checks added about 300 lines, and the first version had 3,237 against 0.2.0's 3,100. It came back under by removing
-duplicates. A job's records had their own loop, their own sort in the heap, and a second conversion after the sort; now all
+With the new checks the package first had 3,237 lines against 0.2.0's 3,100. It now has 2,922, but 160 of the saving only moved: the
+`components` command went to the package of `run`. The rest came from removing duplicates.
+
+A job's records had their own loop, their own sort in the heap, and a second conversion after the sort; now all
 files go through the same sections and the same sort. A cache of parsed hours gave way to reading ISO digits directly. Rules for
 code fences, for thousands marks in times, for titles with no header and for spreadsheet days went too: each of those now gets a
 refusal or a stop that names the line.
+
+The checks cost time. On four shared cores, `components` took 2.5 s against 2.0 s for 4 million rows of integers, and 2.7 s against
+2.4 s for 3 million with text ids and dates. Ids with no digit are the worst case, 3.0 s against 2.0 s for 2 million rows, since
+each such row could be a header. One pattern for all placeholders was slower still, and became a set of words.
 
 Six samples saved again in 243 ways, as spreadsheets and people do, showed no silent misread.

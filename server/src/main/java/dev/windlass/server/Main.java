@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.components.ComponentsJob;
-import dev.windlass.server.files.ComponentsCommand;
 import dev.windlass.server.local.ClusterCommand;
 import dev.windlass.server.local.DemoCommand;
 import dev.windlass.server.node.NodeCommand;
@@ -19,6 +18,7 @@ import dev.windlass.server.remote.NodesCommands;
 import dev.windlass.server.remote.ReadCommands;
 import dev.windlass.server.remote.StatusCommand;
 import dev.windlass.server.remote.TokenCommands;
+import dev.windlass.server.run.ComponentsCommand;
 import dev.windlass.server.run.RunCommand;
 import dev.windlass.server.security.CredentialsCommand;
 import dev.windlass.server.text.Addresses;

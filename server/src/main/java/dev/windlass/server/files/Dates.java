@@ -25,15 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Dates {
     /** Which comes first in 01/02/2024. */
     enum Order {
-        DMY("d/M/uuuu", "d-M-uuuu"),
-        MDY("M/d/uuuu", "M-d-uuuu");
-
-        @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
-        private final List<String> patterns;
-
-        Order(String... patterns) {
-            this.patterns = List.of(patterns);
-        }
+        DMY,
+        MDY
     }
 
     private static final List<String> PATTERNS = List.of(
@@ -65,7 +58,8 @@ final class Dates {
         PATTERNS.forEach(pattern -> formats.add(format(pattern)));
         Order order = options.dateOrder != null ? options.dateOrder : orderOf(values);
         if (order != null) {
-            order.patterns.forEach(pattern -> formats.add(format(pattern)));
+            String pattern = order == Order.DMY ? "d/M/uuuu" : "M/d/uuuu";
+            formats.addAll(List.of(format(pattern), format(pattern.replace('/', '-'))));
         }
     }
 

@@ -12,10 +12,9 @@ import org.apache.commons.lang3.StringUtils;
  * split account 7 in two. None is ever mended, since over HTTP the same text names an account of its own.
  */
 final class DoubtfulIds {
-    private static final Set<String> PLACEHOLDERS =
-            Set.of(("|null|nil|none|nan|nat|na|n/a|n.a|\\n|inf|infinity|undefined"
-                            + "|unknown|missing|blank|empty|not set|not available|object object|true|false|total|grand total")
-                    .split("\\|", -1));
+    private static final Set<String> PLACEHOLDERS = Set.of(("|null|nil|none|nan|na|n/a|n.a|\\n|inf|infinity|undefined"
+                    + "|unknown|missing|blank|empty|not set|not available|object object|true|false|total|grand total")
+            .split("\\|", -1));
 
     private static final String WRAPPING = "<>()[]{}\"'-\u2013\u2014?._* ";
     private static final Pattern ERROR_OR_ZEROS = Pattern.compile("#[A-Z/0]+[!?]|#N/A|(0x)?0[-0:]{11,}|0\\.0\\.0\\.0");
@@ -43,7 +42,17 @@ final class DoubtfulIds {
      * @throws CommandFailure if a program has rewritten it, and so probably its whole column
      */
     static void check(Row row, int column, FileOptions options) {
-        if (options.literalIds || isOrdinary(row, column)) {
+        // One pass over the bytes clears most ids, such as card:17. A pattern would cost more than reading their row.
+        boolean printable = true;
+        boolean numbered = false;
+        boolean marked = false;
+        for (int at = row.offset(column), end = at + row.length(column); at < end; at++) {
+            byte b = row.bytes()[at];
+            printable &= b > ' ' && b < Byte.MAX_VALUE;
+            numbered = (numbered && b != ':') || (b >= '1' && b <= '9');
+            marked |= b == '.' || b == ',' || b == '+';
+        }
+        if (options.literalIds || (printable && numbered && !marked)) {
             return;
         }
         String id = row.text(column);
@@ -51,10 +60,10 @@ final class DoubtfulIds {
             return;
         }
         refusePlaceholder(id);
-        if (STRAY.matcher(id).find()) {
+        if (!printable && STRAY.matcher(id).find()) {
             throw refusal(id, "holds an invisible character or a comment");
         }
-        if (REFORMATTED.matcher(id).matches()) {
+        if (!Character.isLetter(id.charAt(0)) && REFORMATTED.matcher(id).matches()) {
             throw new CommandFailure("line %d: the id %s is a number that a spreadsheet or data frame has reformatted."
                             .formatted(row.line(), Excerpts.quote(id))
                     + " Export ids as text, or add --literal-ids to take them as they are spelled");
@@ -70,18 +79,5 @@ final class DoubtfulIds {
     private static IllegalArgumentException refusal(String id, String problem) {
         return new IllegalArgumentException("%1$s %2$s. If it is an account, add --allow-id %1$s or --literal-ids"
                 .formatted(Excerpts.quote(id), problem));
-    }
-
-    /** Clears most ids, such as card:17, without a pattern, which would cost more than reading their row. */
-    private static boolean isOrdinary(Row row, int column) {
-        boolean numbered = false;
-        for (int at = row.offset(column), end = at + row.length(column); at < end; at++) {
-            byte b = row.bytes()[at];
-            if (b <= ' ' || b == '+' || b == ',' || b == '.' || b == Byte.MAX_VALUE) {
-                return false;
-            }
-            numbered = (numbered && b != ':') || (b >= '1' && b <= '9');
-        }
-        return numbered;
     }
 }

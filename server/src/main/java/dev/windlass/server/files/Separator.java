@@ -66,11 +66,9 @@ enum Separator {
         }
         fits.sort(Fit.ORDER.reversed());
         if (fits.size() > 1 && Fit.ORDER.compare(fits.get(0), fits.get(1)) == 0) {
-            throw new CommandFailure(
-                    "values could be separated by a %1$s or a %2$s. Add --separator %1$s or --separator %2$s"
-                            .formatted(
-                                    fits.get(0).separator.word(),
-                                    fits.get(1).separator.word()));
+            String options = fits.get(0).separator.word() + " or --separator "
+                    + fits.get(1).separator.word();
+            throw new CommandFailure("its values could be separated in two ways. Add --separator " + options);
         }
         return fits.isEmpty() ? COMMA : fits.getFirst().separator;
     }

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.windlass.api.Rows;
 import dev.windlass.server.CommandFailure;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Blocks of rows in a temporary file. On Unix the file loses its name at once, so even a kill leaves nothing behind. */
@@ -46,11 +46,7 @@ final class Spool implements AutoCloseable {
 
     private Rows read(FileChannel channel, long position, int length) {
         try {
-            for (emptyBuffer(length); buffer.hasRemaining(); ) {
-                if (channel.read(buffer, position + buffer.position()) < 0) {
-                    throw new EOFException("the file was truncated");
-                }
-            }
+            IOUtils.readFully(channel.position(position), emptyBuffer(length));
             return Rows.readFrom(buffer.flip());
         } catch (IOException e) {
             throw failure(e);

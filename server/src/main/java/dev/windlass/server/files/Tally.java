@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -23,7 +22,6 @@ public final class Tally {
     private long rows;
     private long accepted;
     private long skipped;
-    private long refused;
     private long lastProgressNanos = System.nanoTime();
 
     // Neighbouring lines that were refused in the same words are reported as one range.
@@ -46,7 +44,6 @@ public final class Tally {
 
     /** Counts a refusal under its one-word reason, and reports it with its line. */
     public void refuse(long line, String reason, String detail) {
-        refused++;
         refusedByReason.merge(reason, 1L, Long::sum);
         String message = reason + ": " + detail;
         if (line != rangeLast + 1 || !message.equals(rangeMessage)) {
@@ -60,7 +57,6 @@ public final class Tally {
     /** Counts a refusal of a row that had been counted as accepted, and whose line is no longer known. */
     public void overturn(String row, String reason, String detail) {
         accepted--;
-        refused++;
         refusedByReason.merge(reason, 1L, Long::sum);
         say(row + ": " + reason + ": " + detail);
     }
@@ -88,7 +84,7 @@ public final class Tally {
     }
 
     public long refused() {
-        return refused;
+        return refusedByReason.values().stream().mapToLong(Long::longValue).sum();
     }
 
     public long refused(String reason) {
@@ -101,18 +97,12 @@ public final class Tally {
         String reasons = refusedByReason.entrySet().stream()
                 .map(entry -> entry.getValue() + " " + entry.getKey())
                 .collect(joining(", ", " (", ")"));
-        return String.format(
-                Locale.ROOT,
-                "%d rows read: %d accepted, %d refused%s, %d skipped",
-                rows,
-                accepted,
-                refused,
-                refused == 0 ? "" : reasons,
-                skipped);
+        return rows + " rows read: " + accepted + " accepted, " + refused() + " refused"
+                + (refused() == 0 ? "" : reasons) + ", " + skipped + " skipped";
     }
 
     public int exitCode() {
-        return refused == 0 ? 0 : SOME_REFUSED;
+        return refused() == 0 ? 0 : SOME_REFUSED;
     }
 
     private void flushRange() {

@@ -80,7 +80,7 @@ final class TimeColumn {
         if (!unitIsKnown && important && TimeScale.magnitude(row.text(column).strip()) != 0) {
             throw new CommandFailure("line %d: the time %s could count seconds, milliseconds or a spreadsheet's days."
                             .formatted(row.line(), Excerpts.quote(row.text(column)))
-                    + " Add --time-unit s, --time-unit ms or --time-unit excel");
+                    + " Add --time-unit s, --time-unit ms or --time-unit excel, or --time none if it is no time");
         }
         return unitIsKnown ? millis : 0;
     }

@@ -1,2 +1,2 @@
-/** Runs any job over a file, inside this process or on a cluster that lasts for the one command. */
+/** Runs the components job or any other over a file, inside this process or on a cluster that lasts for the one command. */
 package dev.windlass.server.run;

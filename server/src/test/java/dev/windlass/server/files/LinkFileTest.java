@@ -207,7 +207,6 @@ class LinkFileTest {
                 "NULL",
                 "None",
                 "nan",
-                "NaT",
                 "NA",
                 "n/a",
                 "#N/A",

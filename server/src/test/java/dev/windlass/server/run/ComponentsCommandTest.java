@@ -1,4 +1,4 @@
-package dev.windlass.server.files;
+package dev.windlass.server.run;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.server.CommandRun;
+import dev.windlass.server.files.Tally;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

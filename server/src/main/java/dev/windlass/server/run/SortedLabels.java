@@ -1,4 +1,4 @@
-package dev.windlass.server.files;
+package dev.windlass.server.run;
 
 import dev.windlass.api.RowView;
 import dev.windlass.components.link.AccountId;

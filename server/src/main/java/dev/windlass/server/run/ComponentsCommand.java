@@ -1,4 +1,4 @@
-package dev.windlass.server.files;
+package dev.windlass.server.run;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
@@ -6,6 +6,11 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.server.CommandFailure;
+import dev.windlass.server.files.FileLinks;
+import dev.windlass.server.files.FileOptions;
+import dev.windlass.server.files.LinkFile;
+import dev.windlass.server.files.SortedRows;
+import dev.windlass.server.files.Tally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
