@@ -53,3 +53,31 @@ another list fail with no clue. It goes before every id, so that taking it off n
 
 `EventSource` cannot send a bearer token, so events are read with `fetch`. A hidden tab closes its stream, because browsers
 allow six HTTP/1.1 connections to a host and each tab would hold one.
+
+## Saying only what is so
+
+Used as an analyst would, release 0.2.0 made five false statements. Each came from a word that was written once and outlived
+its evidence.
+
+| It said | Because | Now |
+|---|---|---|
+| "Cancelled", of an account that was denied | A change shared its view's abort signal, and a finished change reloads the view, which aborted the next one. Aborting a request does not undo it. | Changes have no signal. With no answer, the outcome is called unknown. |
+| "Denied", of an id with a pasted space | Ids are exact, and may end in a space. | The id is looked up with and without its padding. |
+| "No watched ring has grown" | It had read 30 windows. | It reads back through all that are kept, and names the windows that it has read. |
+| Old sizes beside new changes | Only one card followed the stream. | The table is updated in place. |
+| "Live" and "Healthy" | Updates stop under a selection, and the words stayed. | They are shown only while there is no doubt. |
+
+For the pasted space, always trimming would have made real ids with a space impossible to deny, and asking each time would teach
+people to press OK. Whether a link names the id settles nearly every case without a question.
+
+For a watchlist's past, one stream from window 0 was the least code. But it sends the oldest change first, so a busy list would
+download a day of events to show the last 200. A button to look further back would have left the morning's first view as empty as
+before. Spans that double backwards from 30 windows stop early on a busy list. On the wall clock, where window numbers are about
+30 million, they need 20 requests to reach 0, so the node now passes the windows before an account was watched in one step.
+
+Updating the page under a selection was rejected, since it would lose the id that someone is copying. Showing "Paused" covers only
+half of the fault: a node whose process is stopped refuses nothing, so no request failed and "Live" stayed too. So the page keeps the
+time at which it was last known to be current, and each cause of standing still lets that time grow old.
+
+A screenshot caught one more: "No watched ring grew in windows 3320 to 5209" stood beside a ring that had grown in 5209, just
+before it was watched. The sentence now says "while it was watched".

@@ -161,7 +161,7 @@ function clockTime(millis) {
 }
 
 function refresh() {
-  if (!isBehind() && !isBusy) {
+  if (!isBehind() && !isBusy && !hasFailed) {
     currentAt = Math.max(currentAt, heardAt);
   }
   if (currentView() && (isFollowing() || hasFailed) && isBehind() && !isBusy && !document.hidden && !isInUse()) {

@@ -78,9 +78,7 @@ export function changesCard({ api, signal, summary: { window } }, path) {
     if (first > last) {
       return 'No window has been read.';
     }
-    return first === 0
-      ? `No ring has grown while it was watched, up to window ${last}.`
-      : `No watched ring grew in windows ${first} to ${last}.`;
+    return `No ring grew while it was watched, ${first === 0 ? 'up to window' : `in windows ${first} to`} ${last}.`;
   }
 
   show();

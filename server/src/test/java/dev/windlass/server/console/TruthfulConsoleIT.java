@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,7 +54,7 @@ class TruthfulConsoleIT {
         browser.click("nav a[href='#path']");
         browser.type("main input[name=from]", "half an id");
 
-        assertThat(awaitToasts("left is denied")).noneMatch(toast -> toast.contains("Cancelled"));
+        assertThat(awaitOutcomes(1)).containsExactly("left is denied from now on.");
         assertThat(browser.valueOf("main input[name=from]")).isEqualTo("half an id");
     }
 
@@ -64,8 +66,8 @@ class TruthfulConsoleIT {
         browser.confirm();
         deny("hub:2");
 
-        awaitToasts("hub:1 is denied");
-        assertThat(awaitToasts("hub:2 is denied")).noneMatch(toast -> toast.contains("Cancelled"));
+        assertThat(awaitOutcomes(2))
+                .containsExactlyInAnyOrder("hub:1 is denied from now on.", "hub:2 is denied from now on.");
         browser.await("#deny-list td", "hub:1");
         browser.await("#deny-list td", "hub:2");
     }
@@ -74,9 +76,10 @@ class TruthfulConsoleIT {
     void aPastedSpaceIsPartOfAnIdOnlyIfALinkSaysSo() throws IOException {
         publish("pasted,spaced ");
         openRecordingToasts("#hubs");
-        assertThat(deny("pasted ")).contains("“pasted”").doesNotContain("No link");
-        awaitToasts("is denied");
+        String question = deny("pasted ");
+        awaitOutcomes(1);
         assertThat(accountsOf("/v1/deny-list")).contains("pasted").doesNotContain("pasted ");
+        assertThat(question).contains("“pasted”").doesNotContain("No link");
 
         browser.open(home + "#watchlists");
         browser.type("#watchlists input[name=account]", "pasted\u00a0");
@@ -110,7 +113,7 @@ class TruthfulConsoleIT {
         browser.await("#changes tr", window + "old:10 → 2+2");
         browser.screenshot("old-changes");
         browser.open(home + "#watchlists?name=quiet");
-        browser.await("#changes", "No ring has grown while it was watched");
+        browser.await("#changes", "No ring grew while it was watched, up to window");
     }
 
     @Test
@@ -123,8 +126,51 @@ class TruthfulConsoleIT {
         browser.open(home + "#watchlists?name=expired");
 
         browser.await("#changes", "Earlier windows are no longer kept");
-        browser.await("#changes", "No watched ring grew in windows " + (latestWindow - 1_438) + " to " + latestWindow);
+        browser.await("#changes", "while it was watched, in windows " + (latestWindow - 1_438) + " to " + latestWindow);
         browser.screenshot("expired-changes");
+    }
+
+    @Test
+    void aWatchlistSaysThatItShowsOnlyItsNewestChanges() {
+        List<String> accounts =
+                IntStream.range(0, 201).mapToObj(id -> "many:" + id).toList();
+        watch("many", accounts.toArray(String[]::new));
+        publish(accounts.stream().map(account -> account + ",many").toArray(String[]::new));
+
+        browser.open(home + "#watchlists?name=many");
+
+        browser.await("#changes .hint", "The newest 200");
+        assertThat(browser.texts("#changes tbody tr")).hasSize(200);
+    }
+
+    @Test
+    void aChangeIsReportedAsRefusedOnlyIfItWas(@TempDir Path directory) throws IOException {
+        try (RunningCluster secured = RunningCluster.create(directory, 1, "--secure", "--clock", "manual")) {
+            secured.publish(0);
+            secured.ask(0, node -> node.post("/v1/watchlists/theirs/add", "{\"accounts\": [7]}"))
+                    .text();
+            browser.open("https://127.0.0.1:" + secured.port() + "/#watchlists");
+            browser.await("dialog[open]");
+            browser.enter(
+                    "dialog input",
+                    Files.readString(directory.resolve("data/credentials/read.token"))
+                            .strip());
+            browser.await("#watchlists tr", "theirsfirst-admin1");
+            browser.screenshot("owners");
+            browser.click("watchlists", "theirs");
+
+            browser.click("watched", "Remove");
+            browser.await("#toast", "belongs to first-admin");
+            assertThat(browser.texts("#toast").getFirst()).doesNotContain("may or may not");
+
+            ProcessHandle node = secured.process(0);
+            node.destroyForcibly();
+            node.onExit().join();
+            browser.click("watched", "Remove");
+            browser.await("#toast", "may or may not have been made");
+            browser.await("#changes", "Not live");
+            browser.open("about:blank");
+        }
     }
 
     @Test
@@ -172,6 +218,7 @@ class TruthfulConsoleIT {
         try (RunningCluster silent = RunningCluster.create(directory, 1, "--clock", "manual")) {
             silent.publish(0);
             browser.open("http://127.0.0.1:" + silent.port());
+            browser.await(".figures");
             browser.await("#window-age", "Live");
             browser.await("#health", "Healthy");
 
@@ -193,7 +240,7 @@ class TruthfulConsoleIT {
         return browser.confirm();
     }
 
-    /** One toast replaces another, so the page keeps them all for {@link #awaitToasts}. */
+    /** One toast replaces another, so the page keeps them all for {@link #awaitOutcomes}. */
     private static void openRecordingToasts(String address) {
         browser.open(home + address);
         browser.driver().executeScript("""
@@ -203,14 +250,17 @@ class TruthfulConsoleIT {
                   .observe(document.querySelector('#toast'), { childList: true });""");
     }
 
-    private static List<String> awaitToasts(String text) {
-        RunningCluster.await(text, () -> toasts().stream().anyMatch(toast -> toast.contains(text)));
-        return toasts();
+    private static List<String> awaitOutcomes(int count) {
+        RunningCluster.await(count + " outcomes", () -> outcomes().size() >= count);
+        return outcomes();
     }
 
-    private static List<String> toasts() {
+    private static List<String> outcomes() {
         return ((List<?>) browser.driver().executeScript("return toasts"))
-                .stream().map(String.class::cast).toList();
+                .stream()
+                        .map(String.class::cast)
+                        .filter(toast -> !toast.startsWith("Waiting"))
+                        .toList();
     }
 
     private static List<String> accountsOf(String list) {
@@ -222,17 +272,18 @@ class TruthfulConsoleIT {
                 .toList();
     }
 
-    private static void watch(String list, String account) {
-        String body = Caller.toJson(Map.of("accounts", List.of(account)));
+    private static void watch(String list, String... accounts) {
+        String body = Caller.toJson(Map.of("accounts", List.of(accounts)));
         cluster.ask(0, node -> node.post("/v1/watchlists/" + list + "/add", body))
                 .text();
     }
 
-    /** Publishes a pair of ids as the next window, and returns its number. */
-    private static long publish(String pair) {
+    /** Publishes pairs of ids as the next window, and returns its number. */
+    private static long publish(String... pairs) {
         long window = ++latestWindow;
         cluster.ask(0, node -> node.watermark(window * WINDOW_MILLIS)).text();
-        cluster.send(0, "window-" + window, pair + "," + window * WINDOW_MILLIS);
+        String rest = "," + window * WINDOW_MILLIS + "\n";
+        cluster.send(0, "window-" + window, String.join(rest, pairs) + rest);
         cluster.publish(window);
         return window;
     }
