@@ -1,7 +1,5 @@
 package dev.windlass.api;
 
-import java.util.Arrays;
-
 /**
  * Rows that can be read. Each has the same number of long fields, and a string of bytes that is often empty.
  *
@@ -16,7 +14,10 @@ public interface RowView {
 
     long get(int row, int field);
 
-    /** Returns the array that holds every row's bytes. It must not be changed, and adding a row may replace it. */
+    /**
+     * Returns the array that holds every row's bytes. It must not be changed, and adding a row may replace it. A {@link
+     * TableView} first copies all its keys into the heap, so read those with {@link #copyBytes} or {@link Rows#appendBytesOf}.
+     */
     byte[] bytes();
 
     /** Returns where a row's bytes start in {@link #bytes()}. */
@@ -25,7 +26,13 @@ public interface RowView {
     int bytesLength(int row);
 
     default byte[] copyBytes(int row) {
-        int offset = bytesOffset(row);
-        return Arrays.copyOfRange(bytes(), offset, offset + bytesLength(row));
+        byte[] copy = new byte[bytesLength(row)];
+        copyBytes(row, copy, 0);
+        return copy;
+    }
+
+    /** Copies a row's bytes into an array. */
+    default void copyBytes(int row, byte[] target, int offset) {
+        System.arraycopy(bytes(), bytesOffset(row), target, offset, bytesLength(row));
     }
 }

@@ -118,7 +118,7 @@ public final class Rows implements RowView {
         for (int field = 0; field < source.width(); field++) {
             set(row, field, source.get(sourceRow, field));
         }
-        appendBytes(source.bytes(), source.bytesOffset(sourceRow), source.bytesLength(sourceRow));
+        appendBytesOf(source, sourceRow);
         return row;
     }
 
@@ -140,21 +140,21 @@ public final class Rows implements RowView {
 
     /** Appends to the bytes of the last row. */
     public void appendBytes(byte[] source, int offset, int length) {
-        if (length == 0) {
-            return;
+        if (length > 0) {
+            reserveBytes(length);
+            System.arraycopy(source, offset, bytes, byteCount, length);
+            extendLastRow(length);
         }
-        if (length > bytes.length - byteCount) {
-            bytes = Arrays.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
+    }
+
+    /** Appends another row's bytes to those of the last row. */
+    public void appendBytesOf(RowView source, int sourceRow) {
+        int length = source.bytesLength(sourceRow);
+        if (length > 0) {
+            reserveBytes(length);
+            source.copyBytes(sourceRow, bytes, byteCount);
+            extendLastRow(length);
         }
-        if (size > ends.length) {
-            ends = Arrays.copyOf(ends, grown(ends.length, size));
-        }
-        while (endCount < size) {
-            ends[endCount++] = byteCount;
-        }
-        System.arraycopy(source, offset, bytes, byteCount, length);
-        byteCount += length;
-        ends[size - 1] = byteCount;
     }
 
     @Override
@@ -255,6 +255,23 @@ public final class Rows implements RowView {
             in.position(in.position() + rows.endCount * Integer.BYTES).get(rows.bytes);
         }
         return rows;
+    }
+
+    private void reserveBytes(int length) {
+        if (length > bytes.length - byteCount) {
+            bytes = Arrays.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
+        }
+        if (size > ends.length) {
+            ends = Arrays.copyOf(ends, grown(ends.length, size));
+        }
+    }
+
+    private void extendLastRow(int length) {
+        while (endCount < size) {
+            ends[endCount++] = byteCount;
+        }
+        byteCount += length;
+        ends[size - 1] = byteCount;
     }
 
     private void writeBytesTo(ByteBuffer out) {

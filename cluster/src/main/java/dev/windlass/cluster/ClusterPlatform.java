@@ -1,6 +1,7 @@
 package dev.windlass.cluster;
 
 import dev.windlass.cluster.disk.DataDirectory;
+import dev.windlass.cluster.disk.LocalDisk;
 import dev.windlass.cluster.disk.MappedScratch;
 import dev.windlass.cluster.ledgers.BookKeeperLedgers;
 import dev.windlass.cluster.ledgers.NodeRegister;
@@ -9,6 +10,7 @@ import dev.windlass.cluster.metadata.ZooKeeperMetadata;
 import dev.windlass.cluster.metadata.ZooKeeperTls;
 import dev.windlass.cluster.network.NettyNetwork;
 import dev.windlass.cluster.resize.ListFollower;
+import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.platform.ThreadScheduler;
@@ -53,7 +55,10 @@ public final class ClusterPlatform implements AutoCloseable {
             known.awaitListed();
             BookKeeperLedgers ledgers = own(BookKeeperLedgers.start(config));
             ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
-            this.platform = new Platform(scheduler, network, ledgers, metadata, scratch, known::lineup);
+            PagePool pages = new PagePool(
+                    PagePool.DEFAULT_PAGE_BYTES, Runtime.getRuntime().maxMemory(), HugePages.orPlain());
+            LocalDisk disk = new LocalDisk(config.dataDir().resolve("copies"), ledgers.clusterName());
+            this.platform = new Platform(scheduler, network, ledgers, metadata, scratch, pages, disk, known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;

@@ -8,33 +8,53 @@ package dev.windlass.engine;
  * @param segmentBytes the size at which a journal moves on to a new ledger
  * @param gridFromNodes from this many nodes on, messages travel through a grid of relays instead of directly
  * @param passRecordsPerNode an early pass of fewer records than these costs more in barriers than it saves
+ * @param standbys where a second node keeps each partition ready
  */
 public record Tuning(
-        long bufferBytes, int cutEverySupersteps, long segmentBytes, int gridFromNodes, long passRecordsPerNode) {
+        long bufferBytes,
+        int cutEverySupersteps,
+        long segmentBytes,
+        int gridFromNodes,
+        long passRecordsPerNode,
+        Standbys standbys) {
     /** From this many nodes on, the voters own no partitions and are given no new copies. */
     public static final int SPARE_VOTERS_FROM_NODES = 40;
 
+    /** The ways to fail over. In each, a lost node's partitions go to as many survivors as possible. */
+    public enum Standbys {
+        /** The survivors replay the journals. */
+        NONE,
+        /** The survivors open images on their own disks. */
+        ON_DISK,
+        /** The survivors have the state in memory as far as they have room, and otherwise on their disks. */
+        IN_MEMORY
+    }
+
     public static Tuning defaults() {
-        return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000);
+        return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000, Standbys.IN_MEMORY);
     }
 
     public Tuning withBufferBytes(long bytes) {
-        return new Tuning(bytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode);
+        return new Tuning(bytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, standbys);
     }
 
     public Tuning withCutEverySupersteps(int supersteps) {
-        return new Tuning(bufferBytes, supersteps, segmentBytes, gridFromNodes, passRecordsPerNode);
+        return new Tuning(bufferBytes, supersteps, segmentBytes, gridFromNodes, passRecordsPerNode, standbys);
     }
 
     public Tuning withSegmentBytes(long bytes) {
-        return new Tuning(bufferBytes, cutEverySupersteps, bytes, gridFromNodes, passRecordsPerNode);
+        return new Tuning(bufferBytes, cutEverySupersteps, bytes, gridFromNodes, passRecordsPerNode, standbys);
     }
 
     public Tuning withGridFromNodes(int nodes) {
-        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, nodes, passRecordsPerNode);
+        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, nodes, passRecordsPerNode, standbys);
     }
 
     public Tuning withPassRecordsPerNode(long records) {
-        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, records);
+        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, records, standbys);
+    }
+
+    public Tuning withStandbys(Standbys kind) {
+        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, kind);
     }
 }

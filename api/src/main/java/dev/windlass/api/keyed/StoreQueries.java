@@ -65,7 +65,7 @@ final class StoreQueries {
             V value = cells.get(slot);
             if (value != null) {
                 int row = pairs.add(table.get(slot, 0));
-                pairs.appendBytes(table.bytes(), table.bytesOffset(slot), table.bytesLength(slot));
+                pairs.appendBytesOf(table, slot);
                 store.pairs.addValue(value, pairs, row);
             }
         }

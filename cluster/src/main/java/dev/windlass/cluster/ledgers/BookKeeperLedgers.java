@@ -14,12 +14,15 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     /** Longer than a restart takes, so that a restart moves no data. */
     private static final Duration GIVE_UP_ON_NODE_AFTER = Duration.ofSeconds(60);
 
+    private final String clusterName;
     private final Peers peers;
     private final Catalog catalog;
     private final LedgerClient client;
     private final BookieSupervisor supervisor;
 
-    private BookKeeperLedgers(Peers peers, Catalog catalog, LedgerClient client, BookieSupervisor supervisor) {
+    private BookKeeperLedgers(
+            String clusterName, Peers peers, Catalog catalog, LedgerClient client, BookieSupervisor supervisor) {
+        this.clusterName = clusterName;
         this.peers = peers;
         this.catalog = catalog;
         this.client = client;
@@ -41,11 +44,12 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
         Catalog catalog = new Catalog(config);
         LedgerClient client = null;
         try {
-            StoreDirectory directory = new StoreDirectory(directoryOf(config), catalog.join());
+            String clusterName = catalog.join();
+            StoreDirectory directory = new StoreDirectory(directoryOf(config), clusterName);
             client = new LedgerClient(peers, catalog);
             BookieSupervisor supervisor = new BookieSupervisor(peers, catalog, client, directory, space);
             supervisor.start();
-            return new BookKeeperLedgers(peers, catalog, client, supervisor);
+            return new BookKeeperLedgers(clusterName, peers, catalog, client, supervisor);
         } catch (IOException | InterruptedException | RuntimeException e) {
             if (client != null) {
                 client.close();
@@ -53,6 +57,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
             catalog.close();
             throw e;
         }
+    }
+
+    /** Returns the name that was drawn when the cluster was created. */
+    public String clusterName() {
+        return clusterName;
     }
 
     @Override
@@ -68,6 +77,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     @Override
     public CompletableFuture<Reader> seal(long ledgerId) {
         return LedgerReader.seal(client, ledgerId);
+    }
+
+    @Override
+    public CompletableFuture<Reader> peek(long ledgerId, int entries) {
+        return LedgerReader.peek(client, ledgerId, entries);
     }
 
     @Override

@@ -24,7 +24,7 @@ public interface AccountLayout {
     /** Adds a row with the same key as a table's row, and returns its number. */
     static int addKey(TableView table, int slot, Rows out) {
         int row = out.add(table.get(slot, 0));
-        out.appendBytes(table.bytes(), table.bytesOffset(slot), table.bytesLength(slot));
+        out.appendBytesOf(table, slot);
         return row;
     }
 }

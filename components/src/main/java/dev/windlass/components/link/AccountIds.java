@@ -36,7 +36,7 @@ public final class AccountIds {
     /** Adds the id that a row holds in one of its fields and its bytes. */
     public void addFrom(RowView source, int row, int field) {
         rows.add(source.get(row, field));
-        rows.appendBytes(source.bytes(), source.bytesOffset(row), source.bytesLength(row));
+        rows.appendBytesOf(source, row);
     }
 
     public int size() {

@@ -3,28 +3,26 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Plan;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads the partitions over a new set of members, and moves as few as it can.
+ * Spreads the partitions over a set of members, and moves as few as it can.
  *
- * <p>Windows wait for the node with the most to restore. So lost partitions go to as many nodes as possible, and a node
- * that has too few gets no more in one plan than a failure would give it. Evening out may so take several plans.
+ * <p>Windows wait for the node with the most to restore. So a partition that has lost its owner goes to the node with the
+ * warmest copy, and those without any go to as many nodes as possible. One that still has its owner is <em>handed over</em>:
+ * it moves only once the new owner has it in memory.
  *
  * <p>In a large cluster the voters get none. With their own work on top they would be last at every barrier, and the
  * death of one would cost an election and then a restore.
@@ -35,84 +33,159 @@ final class Assignment {
 
     private static final Comparator<Share> BY_SIZE = Comparator.comparingInt(Share::size);
 
+    private final Plan old;
+    private final List<Plan.Member> members;
+    private final Copies copies;
+
+    /** Those of the members that are to own partitions. */
     private final Map<Integer, Share> shares = new TreeMap<>();
+
+    /** Those of the members that own some, and are to own none. */
+    private final Map<Integer, Share> leaving = new TreeMap<>();
+
     private final List<Integer> orphans = new ArrayList<>();
 
+    /** A partition that should go to another node. */
+    record Handover(int partition, int to) {}
+
     /** One node's partitions: those that it has in memory, and those that it must restore. */
-    private record Share(Deque<Integer> kept, List<Integer> received) {
+    private record Share(int node, List<Integer> kept, List<Integer> received) {
+        Share(int node) {
+            this(node, new ArrayList<>(), new ArrayList<>());
+        }
+
         int size() {
             return kept.size() + received.size();
         }
     }
 
-    private Assignment(Plan old, List<Plan.Member> members) {
-        workers(old, members).forEach(node -> shares.put(node, new Share(new ArrayDeque<>(), new ArrayList<>())));
+    /** The members are in the order of their nodes. {@code retiring} nodes are to own nothing, unless all members are. */
+    Assignment(Plan old, List<Plan.Member> members, Set<Integer> retiring, Copies copies) {
+        this.old = old;
+        this.members = members;
+        this.copies = copies;
+        workers(old, members, retiring).forEach(node -> shares.put(node, new Share(node)));
         Set<Integer> keepers = old.members().stream()
                 .filter(new HashSet<>(members)::contains)
                 .map(Plan.Member::node)
-                .filter(shares::containsKey)
                 .collect(Collectors.toSet());
         for (int partition = 0; partition < old.shape().partitions(); partition++) {
-            Share keeper = old.epoch() > 0 && keepers.contains(old.owners()[partition])
-                    ? shares.get(old.owners()[partition])
-                    : null;
-            (keeper == null ? orphans : keeper.kept()).add(partition);
+            if (old.epoch() > 0 && keepers.contains(old.owners()[partition])) {
+                int owner = old.owners()[partition];
+                (shares.containsKey(owner) ? shares : leaving)
+                        .computeIfAbsent(owner, Share::new)
+                        .kept()
+                        .add(partition);
+            } else {
+                orphans.add(partition);
+            }
         }
     }
 
-    /** Returns the plan that follows {@code old}. The members are in the order of their nodes. */
-    static Plan next(Plan old, List<Plan.Member> members, boolean grid, long base, Attachment.@Nullable Cut resume) {
-        int partitions = old.shape().partitions();
-        Assignment assignment = new Assignment(old, members);
-        assignment.move(partitions);
+    Copies copies() {
+        return copies;
+    }
 
+    /** Returns the nodes that are to own partitions, in order. */
+    List<Integer> workers() {
+        return List.copyOf(shares.keySet());
+    }
+
+    /** Returns the moves that would spread the partitions evenly, if none had lost its owner. */
+    List<Handover> handovers() {
+        Map<Integer, Share> after = new TreeMap<>();
+        shares.forEach(
+                (node, share) -> after.put(node, new Share(node, new ArrayList<>(share.kept()), new ArrayList<>())));
+        List<Handover> handovers = new ArrayList<>();
+        for (Share share : leaving.values()) {
+            for (int partition : share.kept()) {
+                Share to = Collections.min(after.values(), BY_SIZE.thenComparing(warmestFirst(partition)));
+                to.received().add(partition);
+                handovers.add(new Handover(partition, to.node()));
+            }
+        }
+        while (true) {
+            Share needy = Collections.min(after.values(), BY_SIZE);
+            int largest = Collections.max(after.values(), BY_SIZE).size();
+            if (largest - needy.size() <= 1) {
+                return handovers;
+            }
+            // Preferring the warmest copy also keeps the choice from changing while that copy is being loaded.
+            int partition = after.values().stream()
+                    .filter(share -> share.size() == largest)
+                    .flatMap(share -> share.kept().stream())
+                    .max(Comparator.comparing(candidate -> copies.warmth(needy.node(), candidate)))
+                    .orElseThrow();
+            after.values().forEach(share -> share.kept().remove(Integer.valueOf(partition)));
+            needy.received().add(partition);
+            handovers.add(new Handover(partition, needy.node()));
+        }
+    }
+
+    boolean isReady(Handover handover) {
+        return copies.has(handover.to(), handover.partition(), Copy.Warmth.IN_MEMORY);
+    }
+
+    /** Returns the plan that follows the old one. It makes the handovers that are ready, unless it has a failure to mend. */
+    Plan next(boolean grid, long base, Attachment.@Nullable Cut resume) {
         long epoch = old.epoch() + 1;
-        int[] owners = new int[partitions];
-        long[] ownedSince = Arrays.copyOf(old.ownedSince(), partitions);
-        assignment.shares.forEach((node, share) -> {
-            share.kept().forEach(partition -> owners[partition] = node);
-            share.received().forEach(partition -> {
-                owners[partition] = node;
-                ownedSince[partition] = epoch;
-            });
-        });
+        int[] owners = Arrays.copyOf(old.owners(), old.shape().partitions());
+        long[] ownedSince = Arrays.copyOf(old.ownedSince(), owners.length);
+        List<Handover> moves =
+                orphans.isEmpty() ? handovers().stream().filter(this::isReady).toList() : placeOrphans();
+        for (Handover move : moves) {
+            owners[move.partition()] = move.to();
+            ownedSince[move.partition()] = epoch;
+        }
         return new Plan(epoch, old.shape(), members, owners, ownedSince, grid, base, resume);
     }
 
-    /** Tells whether another plan with the same members would spread the partitions more evenly. */
-    static boolean isUneven(Plan plan) {
-        return new Assignment(plan, plan.members()).needy(1).isPresent();
-    }
-
-    private void move(int partitions) {
-        if (orphans.isEmpty()) {
-            int limit = Math.ceilDiv(partitions, shares.size() * Math.max(1, shares.size() - 1));
-            for (Optional<Share> needy = needy(limit); needy.isPresent(); needy = needy(limit)) {
-                needy.get().received().add(largest().kept().removeLast());
-            }
-        }
+    /** Those with a copy go first, so that the others even out what the copies have not. */
+    private List<Handover> placeOrphans() {
         Comparator<Share> leastToRestore =
                 Comparator.<Share>comparingInt(share -> share.received().size()).thenComparing(BY_SIZE);
-        orphans.forEach(partition ->
-                Collections.min(shares.values(), leastToRestore).received().add(partition));
+        List<Handover> moves = new ArrayList<>();
+        List<Integer> warmFirst = orphans.stream()
+                .sorted(Comparator.comparing(partition -> holdersOf(partition).isEmpty()))
+                .toList();
+        for (int partition : warmFirst) {
+            List<Share> holders = holdersOf(partition);
+            // After a restart of all nodes, a standby has the journal's last records on its disk, and the owner has
+            // not.
+            Share to = holders.isEmpty()
+                    ? Collections.min(shares.values(), leastToRestore)
+                    : Collections.min(
+                            holders,
+                            warmestFirst(partition)
+                                    .thenComparing(share -> old.epoch() > 0 && share.node() == old.owners()[partition])
+                                    .thenComparing(leastToRestore));
+            to.received().add(partition);
+            moves.add(new Handover(partition, to.node()));
+        }
+        return moves;
     }
 
-    /** Returns the smallest share that has received fewer than {@code limit}, if it is two or more below the largest. */
-    private Optional<Share> needy(int limit) {
-        return shares.values().stream()
-                .filter(share -> share.received().size() < limit)
-                .min(BY_SIZE)
-                .filter(share -> largest().size() - share.size() > 1);
+    private List<Share> holdersOf(int partition) {
+        return copies.holdersOf(partition).stream()
+                .filter(shares::containsKey)
+                .map(shares::get)
+                .toList();
     }
 
-    private Share largest() {
-        return Collections.max(shares.values(), BY_SIZE);
+    private Comparator<Share> warmestFirst(int partition) {
+        return Comparator.comparing(share -> copies.warmth(share.node(), partition), Comparator.reverseOrder());
     }
 
-    private static IntStream workers(Plan old, List<Plan.Member> members) {
+    private static List<Integer> workers(Plan old, List<Plan.Member> members, Set<Integer> retiring) {
         int voters = EngineSettings.voters(Tuning.SPARE_VOTERS_FROM_NODES);
         boolean wereSpared = old.epoch() > 0 && old.ownerNodes()[0] >= voters;
         boolean spare = members.size() >= Tuning.SPARE_VOTERS_FROM_NODES - (wereSpared ? MISSING_NODES_BORNE : 0);
-        return members.stream().mapToInt(Plan.Member::node).filter(node -> !spare || node >= voters);
+        List<Integer> able = members.stream()
+                .map(Plan.Member::node)
+                .filter(node -> !spare || node >= voters)
+                .toList();
+        return retiring.containsAll(able)
+                ? able
+                : able.stream().filter(node -> !retiring.contains(node)).toList();
     }
 }

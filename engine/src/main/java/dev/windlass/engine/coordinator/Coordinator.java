@@ -50,6 +50,7 @@ final class Coordinator {
     private final Herald herald;
     private final Blame blame;
     private final Planner planner;
+    private final Placement placement;
     private final WallCloser wallCloser;
     private final HistoryPages pages;
     private final Signal news;
@@ -79,10 +80,11 @@ final class Coordinator {
         this.roster = new Roster(fibers::now, node.lineup(), succession.predecessor(), succession.starvation());
         this.tenure = new Tenure(roster, node.id());
         this.committer = new Committer(node, roster);
-        this.herald =
-                new Herald(node, roster, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
+        this.placement = new Placement(node, roster);
+        this.herald = new Herald(
+                node, roster, placement, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
         this.blame = new Blame(roster);
-        this.planner = new Planner(node, roster, new Membership(roster, blame));
+        this.planner = new Planner(node, roster, new Membership(roster, blame), placement);
         this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
         this.pages = new HistoryPages(fibers, node.platform().metadata());
         this.news = new Signal(fibers);
@@ -243,6 +245,9 @@ final class Coordinator {
             next = proposals.remove().apply(next);
         }
         next = wallCloser.advance(next);
+        if (planner.hasPlanned()) {
+            placement.review(stored.plan());
+        }
         Optional<Plan> plan = planner.replan(next, isLull(next));
         if (plan.isPresent()) {
             committer = new Committer(node, roster);

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells every node what has been decided: at once when something changes, and again in every round.
@@ -23,6 +22,7 @@ final class Herald {
 
     private final NodeContext node;
     private final Roster roster;
+    private final Placement placement;
     private final Supplier<Control> control;
     private final Supplier<Optional<Batch>> batch;
     private final LongSupplier wroteAt;
@@ -33,11 +33,13 @@ final class Herald {
     Herald(
             NodeContext node,
             Roster roster,
+            Placement placement,
             Supplier<Control> control,
             Supplier<Optional<Batch>> batch,
             LongSupplier wroteAt) {
         this.node = node;
         this.roster = roster;
+        this.placement = placement;
         this.control = control;
         this.batch = batch;
         this.wroteAt = wroteAt;
@@ -87,9 +89,14 @@ final class Herald {
 
     private long send(IntStream targets, boolean wantsReport) {
         sequence++;
-        Directive plain = directive(null, wantsReport);
-        Directive withPlan = directive(control.get().plan(), wantsReport);
-        targets.forEach(target -> node.rpc().tell(target, lacksPlan(target) ? withPlan : plain));
+        Directive common = directive(wantsReport);
+        Plan plan = control.get().plan();
+        targets.forEach(target -> node.rpc()
+                .tell(
+                        target,
+                        common.with(
+                                lacksPlan(target) ? plan : null,
+                                placement.dutiesOf(target, plan).orElse(null))));
         return sequence;
     }
 
@@ -99,7 +106,7 @@ final class Herald {
                 .isPresent();
     }
 
-    private Directive directive(@Nullable Plan plan, boolean wantsReport) {
+    private Directive directive(boolean wantsReport) {
         Control decided = control.get();
         return new Directive(
                 decided.term(),
@@ -112,7 +119,8 @@ final class Herald {
                 decided.progress(),
                 decided.history().latest().orElse(null),
                 roster.nodes().filter(roster::isDown).toArray(),
-                plan,
-                batch.get().orElse(null));
+                null,
+                batch.get().orElse(null),
+                null);
     }
 }

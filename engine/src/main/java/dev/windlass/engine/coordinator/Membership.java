@@ -19,19 +19,17 @@ final class Membership {
     /** Nodes that start within this long of each other join in one plan, and not in one each. */
     private static final int GATHER_ROUNDS = 4;
 
-    /** Moving partitions to a returned node holds up windows, so it waits for a lull, but no longer than this. */
+    /** A new plan holds up windows, so a returned node waits for a lull, but no longer than this. */
     private static final int MAX_LULL_WAIT_ROUNDS = 120;
 
     private final Roster roster;
     private final Blame blame;
     private final Timeout joinersWaiting;
-    private final Timeout uneven;
 
     Membership(Roster roster, Blame blame) {
         this.roster = roster;
         this.blame = blame;
         this.joinersWaiting = new Timeout(roster::round);
-        this.uneven = new Timeout(roster::round);
     }
 
     /**
@@ -58,7 +56,7 @@ final class Membership {
                     live.size() == nodes || (2 * live.size() > nodes && roster.roundsWithoutNewcomer() > START_ROUNDS);
             return complete
                     ? Optional.of(withoutRetiring(
-                            preferring(live, member -> state(member).keepsWork())))
+                            preferring(live, member -> state(member).keepsWork()), plan))
                     : Optional.empty();
         }
 
@@ -68,7 +66,7 @@ final class Membership {
                         ? state(member).keepsWork()
                         : state(member).getsWork());
         List<Plan.Member> survivors = able.stream().filter(current::contains).toList();
-        List<Plan.Member> wanted = withoutRetiring(able);
+        List<Plan.Member> wanted = withoutRetiring(able, plan);
         joinersWaiting.runWhile(!wanted.equals(survivors));
         boolean failing = survivors.size() < current.size();
         boolean moreMayCome = able.size() < nodes && roster.roundsWithoutNewcomer() < GATHER_ROUNDS;
@@ -77,16 +75,8 @@ final class Membership {
         return Optional.of(admit ? wanted : survivors);
     }
 
-    /** Tells whether to make a new plan for the same members, only to spread the partitions more evenly. */
-    boolean isTimeToEvenOut(Plan plan, boolean lull) {
-        return uneven.hasReached(lull ? 0 : MAX_LULL_WAIT_ROUNDS)
-                && roster.all(plan, report -> report.loop().ready());
-    }
-
     /** Notes that one plan has replaced another. */
     void noteReplanned(Plan old, Plan next) {
-        uneven.stop();
-        uneven.runWhile(Assignment.isUneven(next));
         Set<Integer> staying = next.members().stream().map(Plan.Member::node).collect(Collectors.toSet());
         List<NodeHealth> dropped = old.members().stream()
                 .filter(member -> !staying.contains(member.node()))
@@ -100,9 +90,10 @@ final class Membership {
         return roster.health(member.node()).state();
     }
 
-    /** Like a joiner, a retiring member waits for a lull. */
-    private List<Plan.Member> withoutRetiring(List<Plan.Member> nodes) {
-        return preferring(nodes, member -> !roster.lineup().retiring().contains(member.node()));
+    /** A retiring member stays until it has handed its partitions over. Then, like a joiner, it waits for a lull. */
+    private List<Plan.Member> withoutRetiring(List<Plan.Member> nodes, Plan plan) {
+        return preferring(
+                nodes, member -> !roster.lineup().retiring().contains(member.node()) || plan.hasPartitionsOn(member));
     }
 
     /** Returns the nodes that pass a test, or all if none does, since somebody has to work. */

@@ -21,6 +21,7 @@ final class Planner {
     private final NodeContext node;
     private final Roster roster;
     private final Membership membership;
+    private final Placement placement;
     private final Backoff retries;
     private boolean hasPlanned;
     private boolean cancelled;
@@ -28,7 +29,8 @@ final class Planner {
     private String failure = "";
     private boolean awaitsRetry;
 
-    Planner(NodeContext node, Roster roster, Membership membership) {
+    Planner(NodeContext node, Roster roster, Membership membership, Placement placement) {
+        this.placement = placement;
         this.node = node;
         this.roster = roster;
         this.membership = membership;
@@ -83,17 +85,17 @@ final class Planner {
                     .findFirst()
                     .ifPresent(this::noteFailure);
         }
-        boolean renew = !hasPlanned || (awaitsRetry && !retries.isWaiting()) || membership.isTimeToEvenOut(plan, lull);
+        boolean renew = !hasPlanned || (awaitsRetry && !retries.isWaiting()) || placement.isTimeToHandOver(plan, lull);
         return membership
                 .choose(plan, lull)
                 .filter(members -> renew || !members.equals(plan.members()))
                 // A job that failed may have been mended since, and must not resume from the old code's cut.
-                .map(members -> Assignment.next(
-                        plan,
-                        members,
-                        members.size() >= node.tuning().gridFromNodes(),
-                        control.base(),
-                        awaitsRetry() ? null : control.cut()));
+                .map(members -> placement
+                        .assignment(plan, members)
+                        .next(
+                                members.size() >= node.tuning().gridFromNodes(),
+                                control.base(),
+                                awaitsRetry() ? null : control.cut()));
     }
 
     /** Notes that a new plan has been stored. */

@@ -16,10 +16,14 @@ import dev.windlass.engine.loop.PartitionLoop;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.loop.WindowLoop;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.platform.Scratch;
 import dev.windlass.engine.read.PartitionRows;
 import dev.windlass.engine.read.RoutedWindow;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.Version;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -38,6 +42,7 @@ public final class LocalRunner implements AutoCloseable {
     private final Catalog catalog;
     private final Options options;
     private final Scratch scratch = OffHeapRegion::new;
+    private final Arena memory = Arena.ofShared();
     private final List<CarriedState> states;
     private final NavigableMap<Long, long[]> totals = Collections.synchronizedNavigableMap(new TreeMap<>());
     private long latestWindow = CarriedState.NO_WINDOW;
@@ -46,8 +51,9 @@ public final class LocalRunner implements AutoCloseable {
     public LocalRunner(JobPlan job, Options options) {
         this.catalog = Catalog.of(job);
         this.options = options;
+        PagePool pool = new PagePool(PagePool.DEFAULT_PAGE_BYTES, Long.MAX_VALUE, memory);
         this.states = IntStream.range(0, options.partitions())
-                .mapToObj(partition -> new CarriedState(job, partition, options.partitions(), scratch))
+                .mapToObj(partition -> new CarriedState(job, partition, options.partitions(), pool, Folder.NONE))
                 .toList();
         totals.put(Long.MIN_VALUE, catalog.identities());
     }
@@ -79,7 +85,7 @@ public final class LocalRunner implements AutoCloseable {
                 }
             }
         } catch (EngineException e) {
-            states.forEach(state -> state.rollBackTo(latestWindow));
+            states.forEach(state -> state.rollBackTo(Version.endOf(latestWindow)));
             totals.remove(window);
             throw e;
         }
@@ -117,6 +123,9 @@ public final class LocalRunner implements AutoCloseable {
     @Override
     public void close() {
         states.forEach(CarriedState::close);
+        if (memory.scope().isAlive()) {
+            memory.close();
+        }
     }
 
     private WindowRun runLoop(long window, int pass, List<List<Rows>> inputs, Threads threads) {
@@ -130,7 +139,7 @@ public final class LocalRunner implements AutoCloseable {
             messages += tally.loops().getFirst().messages();
             if (options.restoreAtEverySuperstep() && pass == 0 && loops.oldest().canCut()) {
                 List<List<byte[]>> cut = save(loops.oldest(), shares);
-                states.forEach(state -> state.rollBackTo(latestWindow));
+                states.forEach(state -> state.rollBackTo(Version.endOf(latestWindow)));
                 shares = newShares(window, pass, inputs);
                 loops = newLoop(window, shares, threads);
                 restore(loops.oldest(), shares, cut);

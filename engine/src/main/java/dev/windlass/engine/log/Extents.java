@@ -47,6 +47,14 @@ public final class Extents {
         expired.clear();
     }
 
+    public long expiredThrough() {
+        return expiredThrough;
+    }
+
+    public long expiredBytes() {
+        return expiredBytes;
+    }
+
     public boolean hasExpired(long window) {
         return window <= expiredThrough;
     }
@@ -66,7 +74,7 @@ public final class Extents {
                 .reduce(limit, Math::min);
     }
 
-    /** Tells whether a new checkpoint would free more than it costs, given the size of the last. */
+    /** Tells whether a new checkpoint would free more than it costs, given about what that is. */
     public boolean isWorthCompacting(long checkpointBytes, long segmentBytes) {
         return expiredBytes
                 > Math.max(

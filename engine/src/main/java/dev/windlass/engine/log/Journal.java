@@ -5,7 +5,6 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -81,18 +80,18 @@ public final class Journal {
         return appender.trouble();
     }
 
+    /** Returns what has been confirmed by now. */
+    public JournalView view() {
+        List<Manifest.Segment> confirmed = manifest.value().segments().stream()
+                .map(segment -> segment.entries() == Manifest.Segment.OPEN ? confirmedPartOf(segment) : segment)
+                .toList();
+        return new JournalView(
+                storage, new JournalView.Outline(confirmed, manifest.value().attachments()), appender::openLedger);
+    }
+
     /** Hands over the confirmed records in a span that are still kept, in batches, while the handler returns true. */
     public void read(Span span, Predicate<List<Logged>> handler) {
-        long end = Math.min(span.end(), appender.end());
-        for (Manifest.Segment segment : manifest.value().segments()) {
-            int entries = segment.entries() == Manifest.Segment.OPEN ? Integer.MAX_VALUE : segment.entries();
-            Span part = new Span(
-                    Math.max(span.start(), Span.position(segment.number(), 0)),
-                    Math.min(end, Span.position(segment.number(), entries)));
-            if (part.start() < part.end() && !readLedger(segment.ledgerId(), part, handler)) {
-                return;
-            }
-        }
+        var _ = view().read(span, handler);
     }
 
     public List<Attachment> attachments() {
@@ -103,14 +102,7 @@ public final class Journal {
 
     /** Hands over an attachment's records, in batches. */
     public void readAttachment(Attachment attachment, Consumer<List<Logged>> handler) {
-        Manifest.Attached stored = manifest.value().attachments().stream()
-                .filter(attached -> attached.attachment().equals(attachment))
-                .findFirst()
-                .orElseThrow(() -> EngineException.unavailable("The journal does not hold " + attachment));
-        readLedger(stored.ledgerId(), new Span(0, stored.entries()), records -> {
-            handler.accept(records);
-            return true;
-        });
+        view().readAttachment(attachment, handler);
     }
 
     /**
@@ -168,16 +160,9 @@ public final class Journal {
         owned.collectGarbage();
     }
 
-    private boolean readLedger(long ledgerId, Span span, Predicate<List<Logged>> handler) {
-        Optional<Ledgers.Reader> open = appender.openLedger(ledgerId);
-        if (open.isPresent()) {
-            return Fragments.read(fibers, open.get(), span, handler);
-        }
-        Ledgers.Reader sealed = fibers.await(storage.ledgers().seal(ledgerId));
-        try {
-            return Fragments.read(fibers, sealed, span, handler);
-        } finally {
-            sealed.close();
-        }
+    /** The manifest names a new segment a moment before the appender moves on to it. */
+    private Manifest.Segment confirmedPartOf(Manifest.Segment open) {
+        int entries = Span.segmentOf(appender.end()) == open.number() ? Span.entryOf(appender.end()) : 0;
+        return new Manifest.Segment(open.number(), open.ledgerId(), entries);
     }
 }

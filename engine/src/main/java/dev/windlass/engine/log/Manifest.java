@@ -24,6 +24,11 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
      */
     record Segment(int number, long ledgerId, int entries) {
         static final int OPEN = -1;
+
+        /** The segment must have its number of entries. */
+        Span span() {
+            return new Span(Span.position(number, 0), Span.position(number, entries));
+        }
     }
 
     record Attached(Attachment attachment, long ledgerId, int entries) {}

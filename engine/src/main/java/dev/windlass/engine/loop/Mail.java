@@ -2,7 +2,6 @@ package dev.windlass.engine.loop;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.platform.Scratch;
-import dev.windlass.engine.state.Shelf;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -28,7 +28,6 @@ public final class PartitionLoop {
     private int preparedBatches;
     private long[] totals;
     private long work;
-    private boolean hasBegunPass;
     private @Nullable EngineException failure;
 
     public PartitionLoop(Catalog catalog, long window, int pass, int partition, int partitions) {
@@ -92,14 +91,16 @@ public final class PartitionLoop {
     synchronized void restoreHeader(CutPart.Header header, List<Rows> input) {
         stage = header.position().stage();
         totals = header.totals();
-        // Applying the saved changes begins the pass.
-        hasBegunPass = true;
         // The job may have been replaced by one with fewer loops. That must fail the attempt, and not the node.
         runJob("while restoring loop " + stage, () -> run = newRun(stage));
         preparedBatches = input.size();
         if (stage == 0) {
             runJob("while preparing its input", () -> input.forEach(run::addInput));
         }
+    }
+
+    void restoreChanges(CarriedState state, WindowChanges changes) {
+        state.apply(changes, pass);
     }
 
     synchronized void restoreInput(Rows batch) {
@@ -124,18 +125,8 @@ public final class PartitionLoop {
     }
 
     private WindowChanges changes(CarriedState state) {
-        enter(state);
+        state.enter(window, pass);
         return state.changes();
-    }
-
-    /** The pass begins at the first use of the state, since earlier windows may have had it until then. */
-    private void enter(CarriedState state) {
-        if (hasBegunPass) {
-            state.enter(window);
-        } else {
-            state.beginPass(window);
-            hasBegunPass = true;
-        }
     }
 
     private void runJob(String when, @Nullable CarriedState state, Consumer<Loop> call) {
@@ -144,7 +135,8 @@ public final class PartitionLoop {
             return;
         }
         synchronized (state) {
-            enter(state);
+            // The pass begins at the first use of the state, since earlier windows may have had it until then.
+            state.enter(window, pass);
             runJob(when, () -> call.accept(run.loop()));
         }
     }

@@ -135,7 +135,7 @@ public final class WindowLoop {
                 position = header.position();
                 share.loop().restoreHeader(header, share.input());
             }
-            case CutPart.Carried(WindowChanges changes) -> share.state().apply(changes);
+            case CutPart.Carried(WindowChanges changes) -> share.loop().restoreChanges(share.state(), changes);
             case CutPart.Input(Rows rows) -> share.loop().restoreInput(rows);
             case CutPart.LoopRows rows -> share.loop().restoreRows(rows);
             case CutPart.Feedback(int channel, Rows messages) ->

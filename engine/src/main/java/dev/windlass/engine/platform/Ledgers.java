@@ -31,6 +31,11 @@ public interface Ledgers {
      */
     CompletableFuture<Reader> seal(long ledgerId);
 
+    /**
+     * Opens a ledger's first entries for reading, and leaves its writer alone. That writer must have had them confirmed.
+     */
+    CompletableFuture<Reader> peek(long ledgerId, int entries);
+
     /** Removes a ledger, if it is there, and frees its space. */
     CompletableFuture<Void> delete(long ledgerId);
 

@@ -1,5 +1,6 @@
 package dev.windlass.engine.platform;
 
+import dev.windlass.engine.page.PagePool;
 import java.util.function.Supplier;
 
 /** One node's view of the world. */
@@ -9,4 +10,6 @@ public record Platform(
         Ledgers ledgers,
         Metadata metadata,
         Scratch scratch,
+        PagePool pages,
+        Disk disk,
         Supplier<Lineup> lineup) {}

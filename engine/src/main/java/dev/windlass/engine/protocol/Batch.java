@@ -1,5 +1,7 @@
 package dev.windlass.engine.protocol;
 
+import dev.windlass.engine.state.Version;
+
 /**
  * Windows that have input, to be finished in order and synced together.
  *
@@ -11,9 +13,13 @@ package dev.windlass.engine.protocol;
 public record Batch(long number, long after, long[] windows, int pass, boolean early) {
     public static final int MAX_WINDOWS = 256;
 
-    /** Returns the window whose changes so far this batch builds on. */
-    public long base() {
-        return pass == 0 ? after : windows[0];
+    /** Returns the state that this batch builds on. */
+    public Version base() {
+        return pass == 0 ? Version.endOf(after) : new Version(windows[0], pass);
+    }
+
+    public long lastWindow() {
+        return windows[windows.length - 1];
     }
 
     /** Tells whether the first window may be cut. A cut builds on published state and on all of a window's input. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param downNodes those that have stopped answering
  * @param plan left out if the node has it already
  * @param batch what to run now, if anything
+ * @param duties left out if they are to stay as they are
  */
 public record Directive(
         long term,
@@ -26,8 +27,15 @@ public record Directive(
         @Nullable Commit latest,
         int[] downNodes,
         @Nullable Plan plan,
-        @Nullable Batch batch)
+        @Nullable Batch batch,
+        @Nullable Duties duties)
         implements Message {
+    /** Returns this directive with the parts that differ from node to node. */
+    public Directive with(@Nullable Plan lacked, @Nullable Duties own) {
+        return new Directive(
+                term, sequence, wantsReport, authority, starvation, progress, latest, downNodes, lacked, batch, own);
+    }
+
     /** What lets a node serve clients. {@code ageMillis} is how long ago the coordinator last proved its office. */
     public record Authority(long clusterTime, long ageMillis) {}
 

@@ -34,6 +34,10 @@ public record Plan(
         return new Plan(0, shape, List.of(), new int[0], new long[0], false, CarriedState.NO_WINDOW, null);
     }
 
+    public boolean hasPartitionsOn(Member member) {
+        return members.contains(member) && Arrays.stream(owners).anyMatch(owner -> owner == member.node());
+    }
+
     /** Returns the members that run loops, in order. The others own no partition. */
     public int[] ownerNodes() {
         return Arrays.stream(owners).distinct().sorted().toArray();

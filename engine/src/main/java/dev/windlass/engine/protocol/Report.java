@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param echo the sequence of that directive
  * @param epoch of the plan to which {@code input} and {@code loop} refer
  * @param unreachable the nodes that it needs and cannot reach
+ * @param replicas the partitions of whose state it has a copy
  * @param standardWorkMillis how long it has lately taken for work that is the same on every node
  * @param trouble why a partition cannot use its journals, or nothing
  */
@@ -27,6 +28,7 @@ public record Report(
         Looping loop,
         int[] unreachable,
         Ledgers.Copies copies,
+        List<Copy> replicas,
         long standardWorkMillis,
         String trouble)
         implements Message {

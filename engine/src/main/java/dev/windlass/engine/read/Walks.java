@@ -35,8 +35,8 @@ public final class Walks {
 
     /** This node's partitions. */
     public interface Queues {
-        /** Returns a partition's queue if its state is here, and holds all that was published by an epoch. */
-        Optional<QueryQueue> readable(int partition, long epoch);
+        /** Returns a partition's queue if its state is here, and holds a window that was published by an epoch. */
+        Optional<QueryQueue> readable(int partition, long epoch, long window);
     }
 
     /** What stays the same during a walk. The epoch is as in {@link Ask}. */
@@ -97,7 +97,7 @@ public final class Walks {
 
     private void step(Walk walk) {
         Route route = walk.route();
-        Optional<QueryQueue> queue = queues.readable(partitionOf(walk), route.epoch());
+        Optional<QueryQueue> queue = queues.readable(partitionOf(walk), route.epoch(), route.window());
         Optional<Query> query = node.catalog().query(route.query());
         if (queue.isEmpty() || query.isEmpty()) {
             sendBack(walk);

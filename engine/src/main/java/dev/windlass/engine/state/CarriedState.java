@@ -12,16 +12,23 @@ import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.JobCode;
-import dev.windlass.engine.platform.Scratch;
+import dev.windlass.engine.page.DamagedCopy;
+import dev.windlass.engine.page.ImageFile;
+import dev.windlass.engine.page.PageLog;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * All of one partition's tables and archives.
@@ -33,25 +40,41 @@ public final class CarriedState implements AutoCloseable {
     /** The window before the first. */
     public static final long NO_WINDOW = -1;
 
-    private static final int IMAGE_PAGE_ROWS = 32_768;
+    private static final int PAGE_ROWS = 32_768;
 
     private final int partition;
     private final int partitions;
+    private final PagePool pool;
     private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
-    private final Map<String, ShelvedArchive> archives = new LinkedHashMap<>();
+    private final Map<String, PagedArchive> archives = new LinkedHashMap<>();
+    private final List<Part> parts = new ArrayList<>();
     private final Map<Class<?>, Object> caches = new HashMap<>();
-    private long latestWindow = NO_WINDOW;
+    private final CompletableFuture<Void> damage = new CompletableFuture<>();
+    private Version latest = Version.EMPTY;
 
     /** The earliest window whose end state is known. Only later ones can be queried, since that needs their start. */
     private long floor = NO_WINDOW;
 
-    private boolean closed;
+    private volatile boolean retired;
 
-    public CarriedState(JobPlan job, int partition, int partitions, Scratch scratch) {
+    /** Creates empty state. What is seldom read goes to {@code folder} when it is {@linkplain #spill spilled}. */
+    public CarriedState(JobPlan job, int partition, int partitions, PagePool pool, Folder folder) {
         this.partition = partition;
         this.partitions = partitions;
-        job.declared(TableSpec.class).forEach(spec -> tables.put(spec.name(), new VersionedTable(spec)));
-        job.declared(ArchiveSpec.class).forEach(spec -> archives.put(spec.name(), new ShelvedArchive(spec, scratch)));
+        this.pool = pool;
+        Supplier<PageLog> nextLog =
+                () -> new PageLog(pool, folder, "part-" + parts.size(), () -> damage.complete(null));
+        for (TableSpec spec : job.declared(TableSpec.class)) {
+            var table =
+                    new VersionedTable(spec.name(), new PagedRows(pool, spec.width()), partition, pool, nextLog.get());
+            tables.put(spec.name(), table);
+            parts.add(table);
+        }
+        for (ArchiveSpec spec : job.declared(ArchiveSpec.class)) {
+            var archive = new PagedArchive(spec, pool, nextLog.get());
+            archives.put(spec.name(), archive);
+            parts.add(archive);
+        }
     }
 
     public int partition() {
@@ -62,23 +85,17 @@ public final class CarriedState implements AutoCloseable {
         return partitions;
     }
 
-    /** Counts all further changes as the given window's, which is the current one or a later one. */
-    public synchronized void enter(long window) {
-        if (closed || window < latestWindow) {
+    /** Counts all further changes as those of a pass, which is the current one or a later one. */
+    public synchronized void enter(long window, int pass) {
+        requireUsable();
+        if (window < latest.window()) {
             throw new IllegalStateException("Partition " + partition + " cannot enter window " + window);
         }
-        if (window > latestWindow) {
-            latestWindow = window;
-            tables.values().forEach(table -> table.begin(window));
-            archives.values().forEach(archive -> archive.begin(window));
+        Version next = Version.afterPass(window, pass);
+        if (next.isAfter(latest)) {
+            latest = next;
+            parts.forEach(part -> part.begin(next));
         }
-    }
-
-    /** Enters a window, and starts a new list of {@link #changes}. */
-    public synchronized void beginPass(long window) {
-        enter(window);
-        tables.values().forEach(VersionedTable::beginPass);
-        archives.values().forEach(ShelvedArchive::beginPass);
     }
 
     /** Returns a table, for use while holding the monitor. */
@@ -97,8 +114,9 @@ public final class CarriedState implements AutoCloseable {
 
     /** Returns what the current pass has changed so far. */
     public synchronized WindowChanges changes() {
+        requireUsable();
         return new WindowChanges(
-                latestWindow,
+                latest.window(),
                 tables.values().stream()
                         .flatMap(table -> table.changes().stream())
                         .toList(),
@@ -107,42 +125,102 @@ public final class CarriedState implements AutoCloseable {
                         .toList());
     }
 
-    public synchronized void apply(WindowChanges changes) {
-        beginPass(changes.window());
+    public synchronized void apply(WindowChanges changes, int pass) {
+        enter(changes.window(), pass);
         changes.tables().forEach(table -> declared(tables, table.name()).apply(table));
         changes.archives().forEach(archive -> declared(archives, archive.name()).append(archive.added()));
     }
 
     /**
-     * Undoes all windows after the given one, and tells whether there were any. Forgotten windows stay, since they were
+     * Undoes all passes after a version, and tells whether there were any. Forgotten windows stay, since they were
      * published: a run of empty ones can be committed, and expire, while a roll-back to their start is still waiting.
      */
-    public synchronized boolean rollBackTo(long base) {
-        long window = Math.max(base, floor);
-        if (window >= latestWindow) {
+    public synchronized boolean rollBackTo(Version base) {
+        requireUsable();
+        Version version = base.orLater(Version.endOf(floor));
+        if (!latest.isAfter(version)) {
             return false;
         }
-        tables.values().forEach(table -> table.rollBackTo(window));
-        archives.values().forEach(archive -> archive.rollBackTo(window));
+        parts.forEach(part -> part.rollBackTo(version));
         caches.clear();
-        latestWindow = window;
+        latest = version;
         return true;
     }
 
     /** Keeps the end state of the given window, and everything about later ones. */
     public synchronized void forgetBefore(long window) {
+        requireUsable();
         if (window > floor) {
             floor = window;
-            tables.values().forEach(table -> table.forgetBefore(window));
-            archives.values().forEach(archive -> archive.forgetBefore(window));
+            parts.forEach(part -> part.forgetBefore(Version.endOf(window)));
         }
     }
 
     /**
-     * Returns the pages of a window's end state. Applied in order to an empty partition, they rebuild it. Later windows
+     * Moves one page of old values or archived rows from memory to the disk, and tells whether there was one.
+     *
+     * @throws java.io.UncheckedIOException if the disk refuses it, which does no harm
+     */
+    public synchronized boolean spill() {
+        requireUsable();
+        return parts.stream().anyMatch(Part::spill);
+    }
+
+    /** Returns about how many bytes the newest version holds, without its indexes and its history. */
+    public synchronized long contentBytes() {
+        return parts.stream().mapToLong(Part::contentBytes).sum();
+    }
+
+    /** Completes if a spilled page turns out to be damaged. Every further use then says "unavailable". */
+    public CompletableFuture<Void> damage() {
+        return damage;
+    }
+
+    /**
+     * Begins an image of a published window and of the kept ones before it. Later windows may run and be rolled back while it
+     * is written, but none may be forgotten.
+     */
+    public synchronized StateImage image(long window) {
+        requireUsable();
+        Version version = Version.endOf(window);
+        ImageFile.Draft pages = new ImageFile.Draft(pool, this, this::requireUsable);
+        return new StateImage(
+                new StateImage.Outline(
+                        window,
+                        floor,
+                        layout(),
+                        tables.values().stream()
+                                .map(table -> table.save(version, pages))
+                                .toList(),
+                        archives.values().stream()
+                                .map(archive -> archive.save(version, pages))
+                                .toList()),
+                pages);
+    }
+
+    /**
+     * Fills this empty state from an image. If that fails, it can only be closed.
+     *
+     * @throws DamagedCopy if the image is damaged, or is of other tables and archives
+     */
+    public synchronized void load(StateImage.Outline outline, ImageFile.Reader pages) {
+        if (!outline.layout().equals(layout())) {
+            throw new DamagedCopy("The local image holds " + outline.layout() + ", and not " + layout());
+        }
+        Iterator<VersionedTable.Outline> tableOutlines = outline.tables().iterator();
+        tables.values().forEach(table -> table.load(tableOutlines.next(), pages));
+        Iterator<PagedArchive.Outline> archiveOutlines = outline.archives().iterator();
+        archives.values().forEach(archive -> archive.load(archiveOutlines.next(), pages));
+        latest = Version.endOf(outline.window());
+        floor = outline.floor();
+    }
+
+    /**
+     * Returns a window's end state as plain rows, in pages. Applied in order to an empty partition, they rebuild it. Later windows
      * may run between pages, but this one must not be forgotten.
      */
-    public synchronized List<Supplier<WindowChanges>> image(long window) {
+    public synchronized List<Supplier<WindowChanges>> rowsOf(long window) {
+        requireUsable();
         List<Supplier<WindowChanges>> pages = new ArrayList<>();
         tables.forEach((name, table) -> addPages(pages, table.asOf(window).size(), (from, to) -> {
             TableView view = table.asOf(window);
@@ -169,28 +247,52 @@ public final class CarriedState implements AutoCloseable {
 
     /** Reads a window that has finished here. The view is valid only during the call. */
     public synchronized <T> T read(long window, Function<PartitionView, T> reader) {
-        if (closed) {
-            throw EngineException.unavailable("Partition " + partition + " has moved to another node");
-        }
+        requireUsable();
         if (window <= floor) {
             throw EngineException.noLongerKept(window);
         }
-        return reader.apply(new View(window));
+        try {
+            return reader.apply(new View(window));
+        } finally {
+            // The reader may have met a damaged page, or files that this state's successor has begun to use.
+            requireUsable();
+        }
     }
 
+    /** Makes every further use say "unavailable". It does not wait for the monitor, so a fiber may call it. */
+    public void retire() {
+        retired = true;
+    }
+
+    /** Frees the memory, and leaves the files on the disk. */
     @Override
     public synchronized void close() {
-        closed = true;
-        archives.values().forEach(ShelvedArchive::close);
+        retire();
+        parts.forEach(Part::close);
+    }
+
+    private void requireUsable() {
+        if (retired) {
+            throw EngineException.unavailable("Partition " + partition + " has moved to another node");
+        }
+        if (damage.isDone()) {
+            throw EngineException.unavailable("The local copy of partition " + partition + " is damaged");
+        }
+    }
+
+    private List<String> layout() {
+        return Stream.concat(tables.keySet().stream(), archives.keySet().stream())
+                .toList();
     }
 
     private void addPages(
             List<Supplier<WindowChanges>> pages, int size, BiFunction<Integer, Integer, WindowChanges> readRange) {
-        for (int start = 0; start < size; start += IMAGE_PAGE_ROWS) {
+        for (int start = 0; start < size; start += PAGE_ROWS) {
             int from = start;
             pages.add(() -> {
                 synchronized (this) {
-                    return readRange.apply(from, Math.min(size, from + IMAGE_PAGE_ROWS));
+                    requireUsable();
+                    return readRange.apply(from, Math.min(size, from + PAGE_ROWS));
                 }
             });
         }

@@ -2,23 +2,37 @@ package dev.windlass.engine.state;
 
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.TableView;
+import java.util.Arrays;
 
 /** What all windows' views of a table share: keys never change, so only the size and the values differ. */
 abstract class TableKeys implements TableView {
-    final KeyedRows rows;
+    static final byte[] NO_BYTES = {};
 
-    TableKeys(KeyedRows rows) {
+    final PagedRows rows;
+    final KeyIndex index;
+
+    /** The text of the first {@link #copiedBytes}, for those who ask for it as one array. */
+    private byte[] heapCopy = NO_BYTES;
+
+    private int copiedBytes;
+
+    TableKeys(PagedRows rows, KeyIndex index) {
         this.rows = rows;
+        this.index = index;
     }
+
+    /** Returns the view that holds the one copy of the text. */
+    abstract TableKeys newest();
 
     @Override
     public final int find(long key) {
-        return visible(rows.find(key));
+        return find(key, NO_BYTES, 0, 0);
     }
 
     @Override
     public final int find(long key, byte[] bytes, int offset, int length) {
-        return visible(rows.find(key, bytes, offset, length));
+        int slot = index.find(key, bytes, offset, length);
+        return slot < size() ? slot : KeyedRows.ABSENT;
     }
 
     @Override
@@ -28,20 +42,36 @@ abstract class TableKeys implements TableView {
 
     @Override
     public final byte[] bytes() {
-        return rows.bytes();
+        return newest().copyAllText();
     }
 
     @Override
     public final int bytesOffset(int slot) {
-        return rows.bytesOffset(slot);
+        return rows.textOffset(slot);
     }
 
     @Override
     public final int bytesLength(int slot) {
-        return rows.bytesLength(slot);
+        return rows.textLength(slot);
     }
 
-    private int visible(int slot) {
-        return slot < size() ? slot : KeyedRows.ABSENT;
+    @Override
+    public final void copyBytes(int slot, byte[] target, int offset) {
+        rows.copyText(rows.textOffset(slot), target, offset, rows.textLength(slot));
+    }
+
+    /** Comes after rows have been dropped. */
+    final void forgetDroppedText() {
+        copiedBytes = Math.min(copiedBytes, rows.textOffset(rows.size()));
+    }
+
+    private byte[] copyAllText() {
+        int textBytes = rows.textOffset(rows.size());
+        if (heapCopy.length < textBytes) {
+            heapCopy = Arrays.copyOf(heapCopy, Math.max(textBytes, textBytes + textBytes / 4));
+        }
+        rows.copyText(copiedBytes, heapCopy, copiedBytes, textBytes - copiedBytes);
+        copiedBytes = textBytes;
+        return heapCopy;
     }
 }

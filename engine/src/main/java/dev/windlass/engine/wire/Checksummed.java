@@ -24,7 +24,7 @@ public final class Checksummed {
                 : Optional.empty();
     }
 
-    private static int checksum(byte[] content) {
+    public static int checksum(byte[] content) {
         CRC32C crc = new CRC32C();
         crc.update(content);
         return (int) crc.getValue();

@@ -37,6 +37,11 @@ public record StoredFormat<T>(String description, Class<T> type, int version, Ma
         return bytes;
     }
 
+    /** Tells whether stored bytes have this very version. */
+    public boolean isCurrent(byte[] bytes) {
+        return Byte.toUnsignedInt(bytes[0]) == version;
+    }
+
     public T decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int found = Byte.toUnsignedInt(in.get());

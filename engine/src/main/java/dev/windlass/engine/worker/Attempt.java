@@ -11,6 +11,7 @@ import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.state.Version;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -101,12 +102,15 @@ final class Attempt {
             List<StateLog> logs = partitions.stream()
                     .map(partition -> partition.state().orElseThrow())
                     .toList();
-            node.fibers().compute(1, () -> logs.forEach(log -> log.rollBackTo(plan.base())));
+            node.fibers().compute(1, () -> logs.forEach(log -> log.rollBackTo(Version.endOf(plan.base()))));
             ready = true;
             while (true) {
                 activity = () -> "";
                 onChange.run();
-                changed.await(() -> directed != null && directed.number() > lastBatch);
+                changed.await(() -> isDamaged() || (directed != null && directed.number() > lastBatch));
+                if (isDamaged()) {
+                    throw EngineException.unavailable("A local copy on node " + node.id() + " is damaged");
+                }
                 Batch batch = Objects.requireNonNull(directed);
                 lastBatch = batch.number();
                 finished = runBatch(batch);
@@ -131,6 +135,11 @@ final class Attempt {
         LOG.warn("The attempt in epoch {} has failed: {}", plan.epoch(), failure, cause.getCause());
         scope.cancel();
         onChange.run();
+    }
+
+    /** The next plan has such a partition restored again. */
+    private boolean isDamaged() {
+        return partitions.stream().anyMatch(Partition::isDamaged);
     }
 
     private static boolean isRestored(Partition partition) {

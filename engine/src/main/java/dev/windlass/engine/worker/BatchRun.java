@@ -137,7 +137,7 @@ final class BatchRun {
         StateLog log = partitions.get(index).state().orElseThrow();
         node.fibers()
                 .compute(() -> log.encode(batch, changesByPartition.get(index)))
-                .ifPresent(record -> node.fibers().await(log.append(batch, record)));
+                .ifPresent(record -> node.fibers().await(log.append(batch.lastWindow(), record)));
     }
 
     private Barrier barrier(int number) {

@@ -7,7 +7,8 @@ import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
-import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.replica.StateRecord;
+import dev.windlass.engine.state.Version;
 import java.util.Iterator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +54,9 @@ final class Loader {
         try {
             node.fibers().compute(1, () -> {
                 if (page.position() == Page.FIRST) {
-                    log.state().rollBackTo(CarriedState.NO_WINDOW);
+                    log.state().rollBackTo(Version.EMPTY);
                 }
-                log.state().apply(page.rows());
+                log.state().apply(page.rows(), 0);
             });
             wanted = page.next();
         } catch (RuntimeException e) {
@@ -108,7 +109,7 @@ final class Loader {
             return () -> {
                 Page page = Pager.read(node, log.state(), window, position);
                 position = page.next();
-                return StateLog.IMAGE.encode(page.rows());
+                return StateRecord.CHECKPOINT_PAGE.encode(page.rows());
             };
         }
     }

@@ -12,6 +12,7 @@ import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.WindowCount;
 import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.replica.Replicas;
 import dev.windlass.engine.state.CarriedState;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class OwnedPartitions {
     private final Map<Integer, Partition> partitions = new TreeMap<>();
     private final Admission admission;
     private final Partition.Shared shared;
+    private final Replicas replicas;
     private final Signal changed;
     private long adoptedEpoch;
 
@@ -34,11 +36,13 @@ final class OwnedPartitions {
         this.node = node;
         this.changed = changed;
         this.admission = new Admission(node, this::inputLogs, new Outstanding(node, onChange));
+        Permits heavyWork = new Permits(node.fibers(), 1);
+        this.replicas = new Replicas(node, heavyWork);
         this.shared = new Partition.Shared(
                 admission,
                 new Permits(node.fibers(), node.platform().scheduler().cores() + 1),
                 new Permits(node.fibers(), node.platform().scheduler().cores()),
-                new Permits(node.fibers(), 1),
+                heavyWork,
                 onChange);
     }
 
@@ -48,12 +52,14 @@ final class OwnedPartitions {
         for (int number = 0; number < plan.owners().length; number++) {
             boolean owned = member && plan.owners()[number] == node.id();
             Partition held = partitions.get(number);
-            if (held != null && (!owned || held.ownedSince() != plan.ownedSince()[number])) {
+            if (held != null && (!owned || held.ownedSince() != plan.ownedSince()[number] || held.isDamaged())) {
                 held.close();
                 partitions.remove(number);
+                replicas.disown(number);
             }
             if (owned) {
-                partitions.computeIfAbsent(number, added -> new Partition(node, shared, plan, added));
+                partitions.computeIfAbsent(
+                        number, added -> new Partition(node, shared, plan, added, replicas.own(added)));
             }
         }
     }
@@ -70,15 +76,21 @@ final class OwnedPartitions {
         return admission;
     }
 
+    Replicas replicas() {
+        return replicas;
+    }
+
     void dropPublished() {
         partitions.values().forEach(Partition::dropPublished);
     }
 
-    Optional<QueryQueue> queriesOf(int partition, long epoch) {
+    /** Returns a partition's queue, if it can answer now about a window that was published by an epoch. */
+    Optional<QueryQueue> queriesOf(int partition, long epoch, long window) {
         return Optional.ofNullable(partitions.get(partition))
                 .filter(_ -> adoptedEpoch >= epoch)
                 .flatMap(Partition::state)
-                .map(StateLog::queries);
+                .map(StateLog::queries)
+                .or(() -> replicas.queriesOf(partition, window));
     }
 
     /** An owner in that epoch or a later one holds exactly what was committed, up to any window published by then. */

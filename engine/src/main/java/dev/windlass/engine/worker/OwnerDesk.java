@@ -16,6 +16,7 @@ import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
 import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.replica.Follow;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,12 @@ final class OwnerDesk {
         OwnerDesk desk = new OwnerDesk(node, partitions, attemptIsReady);
         node.rpc().serve(Submit.class, desk::submit);
         node.rpc().serve(ReadInput.class, desk::readInput);
+        node.rpc()
+                .serve(
+                        Follow.class,
+                        follow -> partitions
+                                .restored(follow.partition(), Partition::state)
+                                .end());
         node.rpc().serve(Ask.class, desk::answer);
         node.rpc().serve(BackupCalls.ReadPage.class, desk::readPage);
         node.rpc().serve(BackupCalls.LoadPage.class, desk::loadPage);
@@ -84,12 +91,17 @@ final class OwnerDesk {
     }
 
     private Ask.Answers answer(Ask ask) {
-        partitions.requireEpoch(ask.epoch());
         Query query = node.catalog().requireQuery(ask.query());
         List<CompletableFuture<Rows>> answers = new ArrayList<>();
         for (PartitionRows request : ask.requests()) {
-            QueryQueue queue =
-                    partitions.restored(request.partition(), Partition::state).queries();
+            QueryQueue queue = partitions
+                    .queriesOf(request.partition(), ask.epoch(), ask.window())
+                    .orElseGet(() -> {
+                        partitions.requireEpoch(ask.epoch());
+                        return partitions
+                                .restored(request.partition(), Partition::state)
+                                .queries();
+                    });
             answers.add(queue.answer(query, request.rows(), ask.window()));
         }
         return new Ask.Answers(node.fibers().awaitAll(answers));

@@ -9,11 +9,9 @@ import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.loop.WindowLoop;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
-import dev.windlass.engine.state.CarriedState;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import dev.windlass.engine.replica.Replica;
+import dev.windlass.engine.state.Version;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +45,12 @@ final class Partition {
      * What the partitions of one node share.
      *
      * @param restoring limits the states that are read at once, since each holds buffers outside the heap
-     * @param tidying lets one partition at a time write a checkpoint
+     * @param heavyWork lets one partition at a time write a checkpoint or an image
      * @param onChange told when what the node has to report may have changed
      */
-    record Shared(Admission admission, Permits restoring, Permits preparing, Permits tidying, Runnable onChange) {}
+    record Shared(Admission admission, Permits restoring, Permits preparing, Permits heavyWork, Runnable onChange) {}
 
-    Partition(NodeContext node, Shared shared, Plan plan, int number) {
+    Partition(NodeContext node, Shared shared, Plan plan, int number, Replica replica) {
         this.node = node;
         this.shared = shared;
         this.number = number;
@@ -64,7 +62,7 @@ final class Partition {
         this.scope = node.fibers().newScope();
         this.preparer = new Preparer(node, number);
         scope.spawn(this::runInput);
-        scope.spawn(() -> runState(plan.base()));
+        scope.spawn(() -> replica.use(() -> runState(replica, Version.endOf(plan.base()))));
     }
 
     long ownedSince() {
@@ -77,6 +75,11 @@ final class Partition {
 
     Optional<StateLog> state() {
         return Optional.ofNullable(state.log);
+    }
+
+    /** Tells whether the state has met a damaged local file, and so has to be restored again. */
+    boolean isDamaged() {
+        return state.log != null && state.log.state().damage().isDone();
     }
 
     boolean isAccepting() {
@@ -116,26 +119,17 @@ final class Partition {
             return restored;
         });
         scope.spawn(() -> preparer.run(log.backlog(), shared.preparing()));
-        keepTidy(log::tidy);
+        keepTidy(() -> shared.heavyWork().hold(log::tidy));
     }
 
-    private void runState(long base) {
-        List<CarriedState> created = new ArrayList<>();
+    private void runState(Replica replica, Version base) {
         try {
-            StateLog log = state.restore(journal -> {
-                created.forEach(CarriedState::close);
-                created.clear();
-                created.add(new CarriedState(
-                        node.catalog().job(),
-                        number,
-                        node.settings().partitions(),
-                        node.platform().scratch()));
-                return shared.restoring().call(() -> StateLog.restore(node, journal, created.getFirst(), base));
-            });
-            keepTidy(log::tidy);
+            StateLog log = state.restore(
+                    journal -> shared.restoring().call(() -> StateLog.restore(node, journal, replica, base)));
+            var _ = log.state().damage().thenRun(() -> node.fibers().runInTurn(shared.onChange()));
+            keepTidy(() -> log.tidy(shared.heavyWork()));
         } finally {
-            // A step or a query may still hold the state, and a fiber must not wait for its monitor.
-            var _ = node.platform().scheduler().compute(() -> created.forEach(CarriedState::close));
+            replica.unload();
         }
     }
 
@@ -150,7 +144,7 @@ final class Partition {
         while (true) {
             node.fibers().sleep(TIDY_MILLIS);
             try {
-                shared.tidying().hold(tidy);
+                tidy.run();
             } catch (EngineException e) {
                 LOG.debug("Partition {} will tidy up later: {}", number, e.getMessage());
             }
@@ -191,11 +185,7 @@ final class Partition {
                 }
                 journal = Journal.open(node.storage(), name + "-" + number, ownedSince, scope, shared.onChange());
             }
-            try {
-                return restore.apply(journal);
-            } catch (UncheckedIOException e) {
-                throw EngineException.unavailable("No scratch space: " + e.getMessage());
-            }
+            return restore.apply(journal);
         }
     }
 }

@@ -1,18 +1,21 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Logged;
-import dev.windlass.engine.log.Span;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.replica.Follow;
+import dev.windlass.engine.replica.MemoryCopy;
+import dev.windlass.engine.replica.Replica;
+import dev.windlass.engine.replica.StateRecord;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
-import dev.windlass.engine.wire.StoredFormat;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -21,59 +24,35 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One partition's carried state, and the journal from which it can be restored.
+ * The owner's side of one partition's carried state: it writes the journal from which every {@link Replica} follows.
  *
- * <p>The journal holds the changes of every kept window, which a restore needs anyway to serve history. A checkpoint
- * stands in for all older ones. Being of a window long past, it never changes while it is written, so it holds nothing up.
- *
- * <p>Changes are logged before they are committed, so the journal may end with some that never were. Each record
- * therefore names the window that it builds on, and overrides whatever came after that.
+ * <p>The journal holds the changes of every kept window, and a checkpoint stands in for all older ones. Being of a window
+ * long past, it never changes while it is written, so it holds nothing up.
  */
 final class StateLog {
-    private static final StoredFormat<Changes> CHANGES = new StoredFormat<>("state", Changes.class, 2).orPrevious();
-    static final StoredFormat<WindowChanges> IMAGE =
-            new StoredFormat<>("state checkpoint", WindowChanges.class, 2).orPrevious();
-
     private final NodeContext node;
     private final Journal journal;
+    private final Replica replica;
+    private final MemoryCopy copy;
     private final CarriedState state;
-    private final QueryQueue queries;
     private final Loader loader;
-    private final Extents extents = new Extents();
-    private long checkpointBytes;
-    private long forgottenBefore = CarriedState.NO_WINDOW;
 
     /** Whether the journal may end with changes that were rolled back, which the next commit must override. */
     private boolean endsWithAborted;
 
-    private record Changes(long after, List<WindowChanges> windows) {}
-
-    private StateLog(NodeContext node, Journal journal, CarriedState state) {
+    private StateLog(NodeContext node, Journal journal, Replica replica, MemoryCopy copy) {
         this.node = node;
         this.journal = journal;
-        this.state = state;
-        this.queries = new QueryQueue(state, node.platform().scheduler());
+        this.replica = replica;
+        this.copy = copy;
+        this.state = copy.state();
         this.loader = new Loader(node, this);
     }
 
-    /** Replays a journal into empty state, and drops whatever follows the published window {@code base}. */
-    static StateLog restore(NodeContext node, Journal journal, CarriedState state, long base) {
-        StateLog log = new StateLog(node, journal, state);
-        for (Attachment attachment : journal.attachments()) {
-            if (attachment instanceof Attachment.Checkpoint checkpoint) {
-                log.restoreImage(checkpoint);
-            }
-        }
-        List<WindowChanges> held = new ArrayList<>();
-        journal.read(Span.ALL, records -> {
-            node.fibers().compute(1, () -> records.forEach(logged -> log.replay(logged, held)));
-            return true;
-        });
-        log.endsWithAborted = held.stream().anyMatch(changes -> changes.window() > base);
-        node.fibers().compute(1, () -> {
-            log.applyThrough(base, held);
-            log.rollBackTo(base);
-        });
+    /** Brings a replica to the end of a journal that has been fenced, and drops whatever follows {@code base}. */
+    static StateLog restore(NodeContext node, Journal journal, Replica replica, Version base) {
+        StateLog log = new StateLog(node, journal, replica, replica.restore(journal.view()));
+        log.endsWithAborted = node.fibers().compute(() -> log.copy.endAt(base));
         return log;
     }
 
@@ -82,30 +61,35 @@ final class StateLog {
     }
 
     QueryQueue queries() {
-        return queries;
+        return copy.queries();
     }
 
     Loader loader() {
         return loader;
     }
 
+    /** Tells a standby what there is to read. */
+    Follow.End end() {
+        return new Follow.End(journal.view().outline(), node.view().progress().published());
+    }
+
     boolean hasCheckpoint() {
-        return checkpointBytes > 0;
+        return journal.attachments().stream().anyMatch(Attachment.Checkpoint.class::isInstance);
     }
 
     /**
      * Stores a restored window as the first checkpoint. That is as of the window before, and unlike later ones it also
-     * holds the window's own changes, for which the journal has no record.
+     * holds the window's own changes, for which the journal has no record. An empty record follows, as an anchor for images.
      */
     void startFrom(long window, Iterable<Supplier<byte[]>> pages) {
-        long bytes = journal.attach(new Attachment.Checkpoint(window - 1), pages, _ -> true);
+        journal.attach(new Attachment.Checkpoint(window - 1), pages, _ -> true);
+        copy.startFromCheckpoint(window - 1);
+        var _ = append(window, StateRecord.FORMAT.encode(new StateRecord(Version.endOf(window), 0, List.of())));
         node.fibers().compute(1, () -> state.forgetBefore(window - 1));
-        forgottenBefore = window - 1;
-        checkpointBytes = bytes;
     }
 
     /** For compute threads. */
-    void rollBackTo(long base) {
+    void rollBackTo(Version base) {
         endsWithAborted |= state.rollBackTo(base);
     }
 
@@ -115,15 +99,13 @@ final class StateLog {
                 windows.stream().filter(changes -> !changes.isEmpty()).toList();
         return changed.isEmpty() && !endsWithAborted
                 ? Optional.empty()
-                : Optional.of(CHANGES.encode(new Changes(batch.base(), changed)));
+                : Optional.of(StateRecord.FORMAT.encode(new StateRecord(batch.base(), batch.pass(), changed)));
     }
 
-    /** Appends what {@link #encode} returned. */
-    CompletableFuture<?> append(Batch batch, byte[] record) {
+    /** Appends what {@link #encode} returned, for a batch that ends with the given window. */
+    CompletableFuture<?> append(long lastWindow, byte[] record) {
         endsWithAborted = false;
-        long lastWindow = batch.windows()[batch.windows().length - 1];
-        int length = record.length;
-        return journal.append(record).thenAccept(span -> extents.add(new Extents.Extent(lastWindow, span, length)));
+        return journal.append(record).thenAccept(span -> copy.note(new Logged(span, record), lastWindow));
     }
 
     /** Stores a cut, and drops all others but those in {@code lineage}. */
@@ -144,57 +126,38 @@ final class StateLog {
                                 1, () -> records.forEach(part -> handler.accept(CutPart.FORMAT.decode(part.bytes())))));
     }
 
-    /** Forgets the windows that are no longer kept, and writes a checkpoint if that frees enough. */
-    void tidy() {
+    /**
+     * Forgets the windows that are no longer kept. Writes a checkpoint if that frees enough, and an image if that shortens a
+     * restore enough, each while holding {@code heavyWork}.
+     */
+    void tidy(Permits heavyWork) {
         long published = node.view().progress().published();
-        long horizon = published - node.settings().keptWindows();
-        if (horizon > forgottenBefore) {
-            forgottenBefore = horizon;
-            extents.expireThrough(horizon);
-            node.fibers().compute(1, () -> state.forgetBefore(horizon));
+        replica.settle(published);
+        if (isWorthCompacting()) {
+            heavyWork.hold(this::writeCheckpoint);
         }
-        if (extents.isWorthCompacting(checkpointBytes, node.tuning().segmentBytes())) {
-            List<Supplier<byte[]>> pages = node.fibers().compute(() -> state.image(forgottenBefore)).stream()
-                    .<Supplier<byte[]>>map(page -> () -> IMAGE.encode(page.get()))
-                    .toList();
-            checkpointBytes = journal.attach(
-                    new Attachment.Checkpoint(forgottenBefore), pages, Attachment.Checkpoint.class::isInstance);
-            extents.markCompacted();
-            journal.trim(extents.firstPositionAfter(forgottenBefore, journal.end()));
+        if (replica.wantsImage(journal.view(), published)) {
+            heavyWork.hold(replica::writeImage);
         }
         journal.detach(attachment -> attachment instanceof Attachment.Cut cut && cut.window() <= published);
         journal.collectGarbage();
     }
 
-    private void restoreImage(Attachment.Checkpoint checkpoint) {
-        journal.readAttachment(checkpoint, pages -> {
-            pages.forEach(page -> checkpointBytes += page.bytes().length);
-            node.fibers().compute(1, () -> pages.forEach(page -> state.apply(IMAGE.decode(page.bytes()))));
-        });
-        forgottenBefore = checkpoint.window();
-        extents.expireThrough(forgottenBefore);
-        node.fibers().compute(1, () -> state.forgetBefore(checkpoint.window()));
+    /** State that only grows is never rewritten: its records are no larger than a checkpoint would be. */
+    private boolean isWorthCompacting() {
+        return copy.extents()
+                .isWorthCompacting(replica.contentBytes(), node.tuning().segmentBytes());
     }
 
-    /**
-     * Holds a record's changes back until the next record tells which of them count. Dropped ones must not be applied
-     * even for a moment: they may build on a dropped attempt at the checkpoint's window, whose rows were others.
-     */
-    private void replay(Logged logged, List<WindowChanges> held) {
-        Changes changes = CHANGES.decode(logged.bytes());
-        applyThrough(changes.after(), held);
-        state.rollBackTo(changes.after());
-        held.clear();
-        held.addAll(changes.windows());
-        long lastWindow = changes.windows().isEmpty()
-                ? changes.after()
-                : changes.windows().getLast().window();
-        extents.add(new Extents.Extent(lastWindow, logged.span(), logged.bytes().length));
-    }
-
-    private void applyThrough(long window, List<WindowChanges> held) {
-        held.stream()
-                .filter(changes -> changes.window() > forgottenBefore && changes.window() <= window)
-                .forEach(state::apply);
+    private void writeCheckpoint() {
+        Extents extents = copy.extents();
+        long window = extents.expiredThrough();
+        List<Supplier<byte[]>> pages = node.fibers().compute(() -> state.rowsOf(window)).stream()
+                .<Supplier<byte[]>>map(page -> () -> StateRecord.CHECKPOINT_PAGE.encode(page.get()))
+                .toList();
+        journal.attach(new Attachment.Checkpoint(window), pages, Attachment.Checkpoint.class::isInstance);
+        copy.noteCheckpoint(window);
+        extents.markCompacted();
+        journal.trim(extents.firstPositionAfter(window, copy.anchoredFrom()));
     }
 }

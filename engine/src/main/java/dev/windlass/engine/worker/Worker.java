@@ -61,9 +61,9 @@ public final class Worker {
         return partitions.admission();
     }
 
-    /** Returns a partition's queue, if it can answer now about the windows that were published by an epoch. */
-    public Optional<QueryQueue> queriesOf(int partition, long epoch) {
-        return partitions.queriesOf(partition, epoch);
+    /** Returns a partition's queue, if it can answer now about a window that was published by an epoch. */
+    public Optional<QueryQueue> queriesOf(int partition, long epoch, long window) {
+        return partitions.queriesOf(partition, epoch, window);
     }
 
     private void follow(int sender, Directive directive) {
@@ -87,6 +87,9 @@ public final class Worker {
         partitions.dropPublished();
         if (attempt != null && directive.progress().epoch() == partitions.epoch()) {
             attempt.direct(directive.batch());
+        }
+        if (directive.duties() != null && directive.progress().epoch() == partitions.epoch()) {
+            partitions.replicas().direct(directive.duties());
         }
         view.changed().raise();
         noteChange();
@@ -143,6 +146,7 @@ public final class Worker {
                 attempt == null ? new Report.Looping(false, "", "", null) : attempt.report(),
                 node.rpc().unreachableNodes(),
                 node.platform().ledgers().copies(),
+                partitions.replicas().report(),
                 pace.standardWorkMillis(),
                 partitions.trouble());
     }

@@ -2,11 +2,13 @@ package dev.windlass.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Shape;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,8 +18,8 @@ class AssignmentTest {
 
     @Test
     void aDeadNodesPartitionsGoToAllSurvivorsAndNoOthersMove() {
-        Plan five = Assignment.next(NONE, members(0, 1, 2, 3, 4), false, -1, null);
-        Plan four = Assignment.next(five, members(0, 1, 3, 4), false, 7, null);
+        Plan five = next(NONE, members(0, 1, 2, 3, 4));
+        Plan four = next(five, members(0, 1, 3, 4));
 
         assertThat(IntStream.range(0, 40)
                         .filter(partition -> four.ownedSince()[partition] == 2)
@@ -29,20 +31,58 @@ class AssignmentTest {
     }
 
     @Test
-    void aReturningNodeTakesOnlyItsShareAndNoMoreAtOnceThanAFailureWouldGiveIt() {
-        Plan four = Assignment.next(NONE, members(0, 1, 3, 4), false, -1, null);
-        Plan five = evenedOut(Assignment.next(four, members(0, 1, 2, 3, 4), false, 7, null));
+    void aReturningNodeTakesOnlyItsShareAndOnlyOnceItHasThatInMemory() {
+        Plan four = next(NONE, members(0, 1, 3, 4));
+        Plan admitted = next(four, members(0, 1, 2, 3, 4));
+        Plan five = evenedOut(admitted, Set.of());
 
+        assertThat(admitted.owners()).isEqualTo(four.owners());
         assertThat(loads(five).values()).containsOnly(8L);
-        assertThat(Arrays.stream(five.ownedSince()).filter(epoch -> epoch > 1).sorted())
-                .containsExactly(2L, 2L, 3L, 3L, 4L, 4L, 5L, 5L);
+        assertThat(Arrays.stream(five.ownedSince()).filter(epoch -> epoch > 1))
+                .hasSize(8)
+                .containsOnly(3L);
+    }
+
+    @Test
+    void aReturningNodeIsHandedThePartitionsOfWhichItHasCopies() {
+        Plan five = next(NONE, members(0, 1, 2, 3, 4));
+        Plan back = next(next(five, members(0, 1, 3, 4)), five.members());
+        Copies stored = new Copies(Map.of(2, copiesOfOwned(five, 2, Copy.Warmth.STORED)));
+
+        assertThat(new Assignment(back, back.members(), Set.of(), stored).handovers())
+                .hasSize(8)
+                .allMatch(handover -> handover.to() == 2 && five.owners()[handover.partition()] == 2);
+    }
+
+    @Test
+    void aLostPartitionGoesToItsWarmestCopy() {
+        Plan five = next(NONE, members(0, 1, 2, 3, 4));
+        Copies copies = new Copies(Map.of(
+                0, copiesOfOwned(five, 2, Copy.Warmth.STORED),
+                1, copiesOfOwned(five, 2, Copy.Warmth.IN_MEMORY).subList(0, 3),
+                3, copiesOfOwned(five, 2, Copy.Warmth.ON_DISK).subList(0, 5)));
+
+        Plan four = new Assignment(five, members(0, 1, 3, 4), Set.of(), copies).next(false, -1, null);
+
+        assertThat(loads(four)).isEqualTo(Map.of(0, 11L, 1, 11L, 3, 10L, 4, 8L));
+    }
+
+    @Test
+    void aRetiringNodeKeepsItsPartitionsUntilOthersHaveThemInMemory() {
+        Plan five = next(NONE, members(0, 1, 2, 3, 4));
+
+        assertThat(new Assignment(five, five.members(), Set.of(4), Copies.NONE)
+                        .next(false, -1, null)
+                        .owners())
+                .isEqualTo(five.owners());
+        assertThat(loads(evenedOut(five, Set.of(4)))).isEqualTo(Map.of(0, 10L, 1, 10L, 2, 10L, 3, 10L));
     }
 
     @Test
     void aNodeThatHasFewPartitionsRestoresNoMoreThanTheOthersAfterAFailure() {
-        Plan four = Assignment.next(NONE, members(0, 1, 3, 4), false, -1, null);
-        Plan five = Assignment.next(four, members(0, 1, 2, 3, 4), false, 7, null);
-        Plan next = Assignment.next(five, members(1, 2, 3, 4), false, 7, null);
+        Plan four = next(NONE, members(0, 1, 3, 4));
+        Plan five = next(four, members(0, 1, 2, 3, 4));
+        Plan next = next(five, members(1, 2, 3, 4));
 
         assertThat(IntStream.range(0, 40)
                         .filter(partition -> next.ownedSince()[partition] == 3)
@@ -55,28 +95,44 @@ class AssignmentTest {
 
     @Test
     void aRestartedNodeOwnsItsPartitionsAfresh() {
-        Plan before = Assignment.next(NONE, members(0), false, -1, null);
-        Plan after = Assignment.next(before, List.of(new Plan.Member(0, 99)), false, -1, null);
+        Plan before = next(NONE, members(0));
+        Plan after = next(before, List.of(new Plan.Member(0, 99)));
 
         assertThat(after.ownedSince()).containsOnly(2);
     }
 
     @Test
     void theVotersOfALargeClusterOwnNothingEvenWhenItIsSomeNodesShort() {
-        Plan all = Assignment.next(NONE, members(IntStream.range(0, 40).toArray()), true, -1, null);
-        Plan some = Assignment.next(all, members(IntStream.range(1, 31).toArray()), true, -1, null);
-        Plan few =
-                evenedOut(Assignment.next(some, members(IntStream.range(0, 20).toArray()), true, -1, null));
+        Plan all = next(NONE, members(IntStream.range(0, 40).toArray()));
+        Plan some = next(all, members(IntStream.range(1, 31).toArray()));
+        Plan few = evenedOut(next(some, members(IntStream.range(0, 20).toArray())), Set.of());
 
         assertThat(all.ownerNodes()).isEqualTo(IntStream.range(5, 40).toArray());
         assertThat(some.ownerNodes()).isEqualTo(IntStream.range(5, 31).toArray());
         assertThat(loads(few).values()).hasSize(20).containsOnly(2L);
     }
 
-    private static Plan evenedOut(Plan plan) {
-        return Assignment.isUneven(plan)
-                ? evenedOut(Assignment.next(plan, plan.members(), plan.grid(), plan.base(), null))
-                : plan;
+    private static Plan next(Plan old, List<Plan.Member> members) {
+        return new Assignment(old, members, Set.of(), Copies.NONE).next(false, -1, null);
+    }
+
+    /** Has the takers load what they are asked to, and returns the plan that follows. */
+    private static Plan evenedOut(Plan plan, Set<Integer> retiring) {
+        Map<Integer, List<Copy>> loaded = new Assignment(plan, plan.members(), retiring, Copies.NONE)
+                .handovers().stream()
+                        .collect(Collectors.groupingBy(
+                                Assignment.Handover::to,
+                                Collectors.mapping(
+                                        handover -> new Copy(handover.partition(), Copy.Warmth.IN_MEMORY),
+                                        Collectors.toList())));
+        return new Assignment(plan, plan.members(), retiring, new Copies(loaded)).next(false, -1, null);
+    }
+
+    private static List<Copy> copiesOfOwned(Plan plan, int owner, Copy.Warmth warmth) {
+        return IntStream.range(0, plan.owners().length)
+                .filter(partition -> plan.owners()[partition] == owner)
+                .mapToObj(partition -> new Copy(partition, warmth))
+                .toList();
     }
 
     private static List<Plan.Member> members(int... nodes) {

@@ -8,8 +8,11 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Schema;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.platform.ThreadScheduler;
 import dev.windlass.engine.state.CarriedState;
+import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -72,8 +75,6 @@ class QueryQueueTest {
     }
 
     private static CarriedState newState() {
-        return new CarriedState(JOB, 0, 1, () -> {
-            throw new AssertionError("The job has no archive");
-        });
+        return new CarriedState(JOB, 0, 1, new PagePool(256, Long.MAX_VALUE, Arena.ofAuto()), Folder.NONE);
     }
 }

@@ -13,9 +13,9 @@ import dev.windlass.api.Schema;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
-import dev.windlass.engine.platform.Scratch;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +55,7 @@ class CarriedStateTest {
             log.put(window, state.changes());
             if (random.nextInt(4) == 0) {
                 long target = Math.max(floor, window - 1 - random.nextInt(3));
-                state.rollBackTo(target);
+                state.rollBackTo(Version.endOf(target));
                 expected.tailMap(target, false).clear();
                 log.tailMap(target, false).clear();
                 expected.put(target, expected.lastEntry().getValue());
@@ -65,8 +65,8 @@ class CarriedStateTest {
             }
 
             CarriedState restored = newState();
-            state.image(floor).forEach(page -> restored.apply(page.get()));
-            log.tailMap(floor, false).values().forEach(restored::apply);
+            state.rowsOf(floor).forEach(page -> restored.apply(page.get(), 0));
+            log.tailMap(floor, false).values().forEach(changes -> restored.apply(changes, 0));
             for (long kept = floor + 1; kept <= expected.lastKey(); kept++) {
                 assertThat(read(state, kept))
                         .isEqualTo(expected.floorEntry(kept).getValue());
@@ -79,7 +79,7 @@ class CarriedStateTest {
     }
 
     private static Contents write(CarriedState state, long window, Contents contents, SplittableRandom random) {
-        state.enter(window);
+        state.enter(window, 0);
         Table table = state.table(TABLE);
         for (int writes = random.nextInt(3) * random.nextInt(20); writes > 0; writes--) {
             long key = random.nextInt(KEYS);
@@ -115,14 +115,6 @@ class CarriedStateTest {
     }
 
     private static CarriedState newState() {
-        return new CarriedState(JOB, 0, 1, () -> new Scratch.Region() {
-            @Override
-            public MemorySegment allocate(int bytes) {
-                return Arena.ofAuto().allocate(bytes, Long.BYTES);
-            }
-
-            @Override
-            public void close() {}
-        });
+        return new CarriedState(JOB, 0, 1, new PagePool(256, Long.MAX_VALUE, Arena.ofAuto()), Folder.NONE);
     }
 }

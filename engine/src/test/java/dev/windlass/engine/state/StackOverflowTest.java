@@ -7,7 +7,10 @@ import dev.windlass.api.Schema;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,7 +27,7 @@ class StackOverflowTest {
     private static final byte[] TEXT = {1, 2, 3};
 
     /** One more makes the index grow. */
-    private static final int KEYS = 12;
+    private static final int KEYS = 46;
 
     /** Runs in a JVM of its own that only interprets, because compiled code inlines the calls that could overflow. */
     @Test
@@ -61,21 +64,20 @@ class StackOverflowTest {
         }
 
         private boolean overflows(Consumer<Table> write, int spareFrames) {
-            CarriedState state = new CarriedState(JOB, 0, 1, () -> {
-                throw new AssertionError("Tables need no scratch space");
-            });
+            CarriedState state =
+                    new CarriedState(JOB, 0, 1, new PagePool(256, Long.MAX_VALUE, Arena.ofAuto()), Folder.NONE);
             Table table = state.table(TABLE);
-            state.beginPass(0);
+            state.enter(0, 0);
             for (int key = 0; key < KEYS; key++) {
                 table.set(table.insert(key), 1, 100 + key);
             }
-            state.beginPass(1);
+            state.enter(1, 0);
             framesToUnwind = spareFrames;
             boolean overflowed = !descend(write, table);
             assertThatWindowIsWhole(state, 0);
-            state.rollBackTo(0);
+            state.rollBackTo(Version.endOf(0));
             assertThatWindowIsWhole(state, 0);
-            state.beginPass(1);
+            state.enter(1, 0);
             assertThatWindowIsWhole(state, 1);
             return overflowed;
         }

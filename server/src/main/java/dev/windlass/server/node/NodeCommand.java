@@ -115,6 +115,13 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Also saves a running loop every N supersteps, and not only by time.")
     private int cutEverySupersteps = Tuning.defaults().cutEverySupersteps();
 
+    @Option(
+            names = "--standbys",
+            paramLabel = "KIND",
+            description =
+                    "How a second node keeps each partition ready: in_memory (as far as there is room), on_disk or none. Default: in_memory.")
+    private Tuning.Standbys standbys = Tuning.defaults().standbys();
+
     @Mixin
     private SettingsOptions options = new SettingsOptions();
 
@@ -156,7 +163,10 @@ public final class NodeCommand implements Callable<Integer> {
             security.get().start(platform.metadata(), data.resolve("audit"));
         }
         backend.attach(Services.on(platform));
-        Tuning tuning = Tuning.defaults().withGridFromNodes(gridFromNodes).withCutEverySupersteps(cutEverySupersteps);
+        Tuning tuning = Tuning.defaults()
+                .withGridFromNodes(gridFromNodes)
+                .withStandbys(standbys)
+                .withCutEverySupersteps(cutEverySupersteps);
         Node node = Node.start(id, engineSettings, tuning, plan, platform);
         backend.attach(node.backups());
         backend.attach(Resizer.start(config, cluster.nodeRegister(), node::status));

@@ -39,7 +39,8 @@ public final class Cluster {
         if (!process(node).isAlive()) {
             NodeProcess process = site.topology().machine(node).boot();
             scratches[node] = new SimScratch(site.meter(), process);
-            engines[node] = Node.start(node, settings, tuning, plan, site.platformFor(process, scratches[node]));
+            engines[node] = Node.start(
+                    node, settings, tuning, plan, site.platformFor(process, scratches[node], settings.memoryBytes()));
         }
     }
 

@@ -43,6 +43,10 @@ final class Ledger {
         return entries.size();
     }
 
+    int synced() {
+        return synced;
+    }
+
     List<Entry> entries(int from, int to) {
         return entries.subList(from, to);
     }

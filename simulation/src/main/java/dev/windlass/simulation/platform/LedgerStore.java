@@ -62,6 +62,14 @@ public final class LedgerStore {
         return ledger;
     }
 
+    Ledger peek(long id, int entries) throws IOException {
+        Ledger ledger = get(id);
+        if (!ledger.isSealed() && entries > ledger.synced()) {
+            throw new AssertionError("Only " + ledger.synced() + " of the " + entries + " entries are confirmed");
+        }
+        return ledger;
+    }
+
     List<byte[]> read(long id, int from, int to) throws IOException {
         List<byte[]> entries = get(id).entries(from, to).stream()
                 .map(entry -> entry.bytes().clone())

@@ -62,6 +62,16 @@ final class SimLedgers implements Ledgers {
     }
 
     @Override
+    public CompletableFuture<Reader> peek(long ledgerId, int entries) {
+        return StoreCall.start(
+                site,
+                process,
+                Operation.LEDGER_READ,
+                this::reachesMetadata,
+                () -> new SimReader(site, process, site.ledgers().peek(ledgerId, entries)));
+    }
+
+    @Override
     public CompletableFuture<Void> delete(long ledgerId) {
         return StoreCall.start(
                         site,

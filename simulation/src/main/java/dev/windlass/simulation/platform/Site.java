@@ -1,15 +1,21 @@
 package dev.windlass.simulation.platform;
 
+import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** All that the nodes of one cluster share: machines, a network and the two stores. */
 public final class Site {
+    /** So small that little data spans many pages. */
+    private static final int PAGE_BYTES = 256;
+
     private final World world;
     private final Topology topology;
     private final Meter meter = new Meter();
@@ -17,6 +23,7 @@ public final class Site {
     private final Quorum quorum;
     private final MetadataStore metadata = new MetadataStore();
     private final LedgerStore ledgers;
+    private final List<SimDisk> disks;
     private final Lineup[] heardLineups;
     private Lineup lineup;
     private Weather weather = Weather.CALM;
@@ -26,19 +33,24 @@ public final class Site {
         this.topology = new Topology(world, nodes);
         this.quorum = new Quorum(world, topology);
         this.ledgers = new LedgerStore(world);
+        this.disks = IntStream.range(0, nodes)
+                .mapToObj(node -> new SimDisk(topology.machine(node)))
+                .toList();
         this.lineup = Lineup.of(nodes);
         this.heardLineups = new Lineup[nodes];
         Arrays.fill(heardLineups, lineup);
         this.wires = new Wires(world, topology);
     }
 
-    public Platform platformFor(NodeProcess process, SimScratch scratch) {
+    public Platform platformFor(NodeProcess process, SimScratch scratch, long pageCapacityBytes) {
         return new Platform(
                 new SimScheduler(meter, process),
                 new SimNetwork(this, process),
                 new SimLedgers(this, process),
                 new SimMetadata(this, process),
                 scratch,
+                new PagePool(PAGE_BYTES, pageCapacityBytes, Arena.ofAuto()),
+                disk(process.node()).mountedBy(process),
                 () -> heardLineups[process.node()]);
     }
 
@@ -60,6 +72,10 @@ public final class Site {
 
     public LedgerStore ledgers() {
         return ledgers;
+    }
+
+    public SimDisk disk(int node) {
+        return disks.get(node);
     }
 
     public Lineup lineup() {

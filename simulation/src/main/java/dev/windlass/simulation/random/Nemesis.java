@@ -4,6 +4,7 @@ import dev.windlass.simulation.check.Clients;
 import dev.windlass.simulation.check.Watermark;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.platform.Weather;
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.NodeProcess;
@@ -207,7 +208,22 @@ final class Nemesis {
         } else {
             nodes.forEach(cluster::crash);
         }
-        return () -> nodes.forEach(cluster::start);
+        return () -> nodes.forEach(this::restart);
+    }
+
+    /** A node's local copies are only a cache, so any number of them may have come to harm. */
+    private void restart(int node) {
+        if (!cluster.process(node).isAlive()) {
+            SimDisk disk = cluster.site().disk(node);
+            if (world.chance(0.5)) {
+                SimDisk.Harm harm = world.pick(List.of(SimDisk.Harm.values()));
+                world.logFault("  the files of node " + node + " are " + harm);
+                disk.harm(harm, world.pick(List.of(0.1, 0.5, 1.0)), world.random());
+            } else {
+                disk.remember();
+            }
+        }
+        cluster.start(node);
     }
 
     private Runnable firewall(int node) {

@@ -47,7 +47,8 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
                 .withSegmentBytes(world.pick(List.of(1L << 8, 1L << 11, 1L << 20)))
                 .withCutEverySupersteps(world.pick(List.of(1, 3, 1_000)))
                 .withGridFromNodes(world.pick(List.of(2, 100)))
-                .withPassRecordsPerNode(world.pick(List.of(0L, 1L, 100_000L)));
+                .withPassRecordsPerNode(world.pick(List.of(0L, 1L, 100_000L)))
+                .withStandbys(world.pick(List.of(Tuning.Standbys.values())));
     }
 
     private static Workload drawWorkload(World world) {

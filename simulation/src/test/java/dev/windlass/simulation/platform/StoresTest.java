@@ -44,7 +44,7 @@ class StoresTest {
             List<Platform> platforms = IntStream.range(0, count)
                     .mapToObj(node -> {
                         NodeProcess process = site.topology().machine(node).boot();
-                        return site.platformFor(process, new SimScratch(site.meter(), process));
+                        return site.platformFor(process, new SimScratch(site.meter(), process), 0);
                     })
                     .toList();
             site.world().run(() -> script.accept(new Nodes(site, platforms)));

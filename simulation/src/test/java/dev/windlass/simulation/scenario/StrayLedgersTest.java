@@ -151,7 +151,7 @@ class StrayLedgersTest {
         }
 
         private void open(NodeProcess process, long epoch, BiConsumer<Fibers, Journal> use) {
-            Platform platform = site.platformFor(process, new SimScratch(site.meter(), process));
+            Platform platform = site.platformFor(process, new SimScratch(site.meter(), process), 0);
             Fibers fibers = new Fibers(platform.scheduler(), NODES);
             Storage storage = new Storage(fibers, platform.metadata(), platform.ledgers(), SEGMENT_BYTES);
             fibers.spawn(() -> {

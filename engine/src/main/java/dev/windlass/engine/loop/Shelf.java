@@ -1,4 +1,4 @@
-package dev.windlass.engine.state;
+package dev.windlass.engine.loop;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.platform.Scratch;
@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps batches of rows in scratch space instead of the heap. One thread at a time uses a shelf. */
-public final class Shelf implements AutoCloseable {
+final class Shelf implements AutoCloseable {
     private static final int FIRST_CHUNK_BYTES = 64 << 10;
     private static final int MAX_CHUNK_DOUBLINGS = 6;
 
@@ -19,12 +19,12 @@ public final class Shelf implements AutoCloseable {
     private int currentChunk;
     private int usedBytes;
 
-    public Shelf(Scratch scratch) {
+    Shelf(Scratch scratch) {
         this.scratch = scratch;
     }
 
     /** Stores a copy of the rows, and returns a ticket for them. */
-    public long put(Rows rows) {
+    long put(Rows rows) {
         int bytes = Math.toIntExact((rows.packedBytes() + Long.BYTES - 1) & -Long.BYTES);
         while (currentChunk < chunks.size() && chunks.get(currentChunk).capacity() - usedBytes < bytes) {
             currentChunk++;
@@ -44,14 +44,8 @@ public final class Shelf implements AutoCloseable {
         return ticket;
     }
 
-    public Rows get(long ticket) {
+    Rows get(long ticket) {
         return Rows.readFrom(bufferAt(ticket));
-    }
-
-    /** Drops the rows with this ticket and all that were stored after them, and uses their space again. */
-    void dropFrom(long ticket) {
-        currentChunk = (int) (ticket >>> Integer.SIZE);
-        usedBytes = (int) ticket;
     }
 
     @Override

@@ -1,0 +1,59 @@
+package dev.windlass.cluster;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Memory that lasts as long as the process, on huge pages where Linux has them. Tables are read at random, so on small
+ * pages nearly every read would also miss the TLB.
+ *
+ * <p>The JDK's allocator will not do: it touches memory before anyone could ask for huge pages.
+ */
+@SuppressWarnings("restricted") // The memory is never freed, so it cannot be used too late.
+final class HugePages implements SegmentAllocator {
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final int MADV_HUGEPAGE = 14;
+
+    private final MethodHandle alignedAlloc =
+            function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+    private final MethodHandle madvise =
+            function("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+
+    private HugePages() {}
+
+    static SegmentAllocator orPlain() {
+        return System.getProperty("os.name").equals("Linux") ? new HugePages() : Arena.global();
+    }
+
+    @Override
+    public MemorySegment allocate(long bytes, long alignment) {
+        if (bytes % HUGE_PAGE_BYTES != 0) {
+            return Arena.global().allocate(bytes, alignment);
+        }
+        MemorySegment memory;
+        try {
+            memory = (MemorySegment) alignedAlloc.invokeExact(HUGE_PAGE_BYTES, bytes);
+            // Without huge pages this fails, and the memory is as good.
+            var _ = (int) madvise.invokeExact(memory, bytes, MADV_HUGEPAGE);
+        } catch (Throwable e) {
+            throw new LinkageError("A native function cannot throw", e);
+        }
+        if (memory.equals(MemorySegment.NULL)) {
+            throw new OutOfMemoryError("The system has no more memory for pages");
+        }
+        return memory.reinterpret(bytes).fill((byte) 0);
+    }
+
+    private static MethodHandle function(String name, FunctionDescriptor signature) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.Tuning;
+import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.protocol.Duties;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares the next plan while the present one runs: it keeps standbys in place, and warms the takers of handovers. */
+final class Placement {
+    /** A review reads every node's report, so it is not made for each. */
+    private static final long REVIEW_MILLIS = 250;
+
+    /** Longer than a restart takes, so that a restart makes no new copies. */
+    private static final long WAIT_FOR_RETURN_MILLIS = 60_000;
+
+    /** A handover holds up windows, so it waits for a lull and for the other handovers, but no longer than this. */
+    private static final long MAX_HANDOVER_WAIT_MILLIS = 30_000;
+
+    private final NodeContext node;
+    private final Roster roster;
+    private final Standbys standbys;
+    private final Timeout sinceReview;
+    private final Timeout sinceLoss;
+    private final Timeout someReady;
+    private @Nullable Map<Integer, Duties> duties;
+    private @Nullable Plan reviewed;
+    private boolean allReady;
+    private int unprotected;
+
+    Placement(NodeContext node, Roster roster) {
+        this.node = node;
+        this.roster = roster;
+        this.standbys = new Standbys(node.settings().partitions());
+        this.sinceReview = new Timeout(node.fibers()::now);
+        this.sinceLoss = Timeout.started(node.fibers()::now);
+        this.someReady = new Timeout(node.fibers()::now);
+    }
+
+    /** Returns the way to go on from a plan with these members. */
+    Assignment assignment(Plan plan, List<Plan.Member> members) {
+        return new Assignment(plan, members, roster.lineup().retiring(), Copies.reportedTo(roster));
+    }
+
+    /** Brings the duties up to date with the stored plan and the latest reports. */
+    void review(Plan plan) {
+        // A member that has just died must not lose its place before the plan that says so.
+        if ((isReviewed(plan) && sinceReview.isWithin(REVIEW_MILLIS))
+                || !plan.members().stream().allMatch(roster::isLive)) {
+            return;
+        }
+        if (reviewed != null && plan.members().size() < reviewed.members().size()) {
+            sinceLoss.restart();
+        }
+        reviewed = plan;
+        sinceReview.restart();
+
+        Assignment assignment = assignment(plan, plan.members());
+        List<Assignment.Handover> handovers = assignment.handovers();
+        long ready = handovers.stream().filter(assignment::isReady).count();
+        allReady = ready == handovers.size();
+        someReady.runWhile(ready > 0);
+
+        boolean wanted = node.tuning().standbys() != Tuning.Standbys.NONE;
+        boolean nobodyReturns =
+                plan.members().size() == roster.lineup().count() || sinceLoss.hasReached(WAIT_FOR_RETURN_MILLIS);
+        Copies copies = assignment.copies();
+        standbys.choose(plan, wanted ? assignment.workers() : List.of(), copies, nobodyReturns && handovers.isEmpty());
+        duties = standbys.duties(plan, handovers, copies, wanted);
+        unprotected = wanted && assignment.workers().size() > 1 ? standbys.unprotected(copies) : 0;
+    }
+
+    /** Returns a node's duties under a plan, unless that has not been reviewed yet. */
+    Optional<Duties> dutiesOf(int target, Plan plan) {
+        return Optional.ofNullable(duties)
+                .filter(_ -> isReviewed(plan))
+                .map(all -> all.getOrDefault(target, Duties.NONE));
+    }
+
+    /** Returns how many partitions a failure would have to restore from their journals. */
+    int unprotected() {
+        return unprotected;
+    }
+
+    /** Tells whether to make a new plan for the same members, to carry out handovers. */
+    boolean isTimeToHandOver(Plan plan, boolean lull) {
+        return isReviewed(plan)
+                && someReady.isRunning()
+                && ((allReady && lull) || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
+                && roster.all(plan, report -> report.loop().ready());
+    }
+
+    private boolean isReviewed(Plan plan) {
+        return reviewed != null && reviewed.epoch() == plan.epoch();
+    }
+}

@@ -1,0 +1,174 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.protocol.Copy;
+import dev.windlass.engine.protocol.Duties;
+import dev.windlass.engine.protocol.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses each partition's standby, and turns that into the nodes' {@link Duties}. Nothing of it is stored: a new coordinator
+ * finds the choice again in the copies that the nodes report.
+ *
+ * <p>The standbys of one owner's partitions are on as many nodes as possible, so that its failure gives each the least to do.
+ * Making a copy is expensive, so a node that has one is preferred, and a standby stays where it is.
+ */
+final class Standbys {
+    private static final int NONE = -1;
+
+    private final int[] standbyOf;
+    private long balancedEpoch;
+
+    Standbys(int partitions) {
+        standbyOf = new int[partitions];
+        Arrays.fill(standbyOf, NONE);
+    }
+
+    /**
+     * Gives partitions the standbys that they lack, and moves one if that spreads them better.
+     *
+     * @param workers the nodes that may be standbys
+     * @param mayCreate whether new copies may be made, which is a waste while a node that has them is about to return
+     */
+    void choose(Plan plan, List<Integer> workers, Copies copies, boolean mayCreate) {
+        Set<Integer> able = new HashSet<>(workers);
+        for (int partition = 0; partition < standbyOf.length; partition++) {
+            if (!able.contains(standbyOf[partition]) || standbyOf[partition] == plan.owners()[partition]) {
+                standbyOf[partition] = warmestHolder(partition, plan, able, copies);
+                balancedEpoch = 0;
+            }
+        }
+        if (!mayCreate || workers.size() < 2 || balancedEpoch == plan.epoch()) {
+            return;
+        }
+        Spread spread = new Spread(plan, workers);
+        for (int partition = 0; partition < standbyOf.length; partition++) {
+            if (standbyOf[partition] == NONE) {
+                spread.place(partition, spread.bestFor(partition));
+            }
+        }
+        if (IntStream.range(0, standbyOf.length).allMatch(partition -> isCaughtUp(partition, copies))) {
+            Optional<Integer> misplaced = IntStream.range(0, standbyOf.length)
+                    .boxed()
+                    .filter(spread::isMisplaced)
+                    .findFirst();
+            misplaced.ifPresentOrElse(
+                    partition -> spread.place(partition, spread.bestFor(partition)),
+                    () -> balancedEpoch = plan.epoch());
+        }
+    }
+
+    /** Returns the duties of each node that has any. A copy is deleted only once a standby has made it needless. */
+    Map<Integer, Duties> duties(Plan plan, List<Assignment.Handover> handovers, Copies copies, boolean wanted) {
+        Map<Integer, Draft> drafts = new TreeMap<>();
+        handovers.forEach(handover ->
+                drafts.computeIfAbsent(handover.to(), _ -> new Draft()).load.add(handover.partition()));
+        for (int partition = 0; partition < standbyOf.length; partition++) {
+            int standby = standbyOf[partition];
+            if (standby != NONE) {
+                drafts.computeIfAbsent(standby, _ -> new Draft()).follow.add(partition);
+            }
+            for (int holder : copies.holdersOf(partition)) {
+                if (holder != standby
+                        && holder != plan.owners()[partition]
+                        && (!wanted || isCaughtUp(partition, copies))) {
+                    drafts.computeIfAbsent(holder, _ -> new Draft()).delete.add(partition);
+                }
+            }
+        }
+        Map<Integer, Duties> duties = new HashMap<>();
+        drafts.forEach((node, draft) -> duties.put(node, draft.finish()));
+        return duties;
+    }
+
+    /** Returns how many partitions have no standby that has caught up. */
+    int unprotected(Copies copies) {
+        return (int) IntStream.range(0, standbyOf.length)
+                .filter(partition -> !isCaughtUp(partition, copies))
+                .count();
+    }
+
+    private boolean isCaughtUp(int partition, Copies copies) {
+        return copies.has(standbyOf[partition], partition, Copy.Warmth.ON_DISK);
+    }
+
+    private static int warmestHolder(int partition, Plan plan, Set<Integer> able, Copies copies) {
+        return copies.holdersOf(partition).stream()
+                .filter(node -> able.contains(node) && node != plan.owners()[partition])
+                .max(Comparator.comparing(node -> copies.warmth(node, partition)))
+                .orElse(NONE);
+    }
+
+    private static final class Draft {
+        final List<Integer> follow = new ArrayList<>();
+        final List<Integer> load = new ArrayList<>();
+        final List<Integer> delete = new ArrayList<>();
+
+        Duties finish() {
+            return new Duties(toArray(follow), toArray(load), toArray(delete));
+        }
+
+        private static int[] toArray(List<Integer> partitions) {
+            return partitions.stream().mapToInt(Integer::intValue).toArray();
+        }
+    }
+
+    /** How many standbys each node is, in all and for each owner. */
+    private final class Spread {
+        private final int[] owners;
+        private final List<Integer> workers;
+        private final int[] total;
+        private final int[][] byOwner;
+
+        Spread(Plan plan, List<Integer> workers) {
+            int nodes = plan.members().getLast().node() + 1;
+            this.owners = plan.owners();
+            this.workers = workers;
+            this.total = new int[nodes];
+            this.byOwner = new int[nodes][nodes];
+            IntStream.range(0, standbyOf.length).forEach(partition -> count(partition, 1));
+        }
+
+        /** Ties go to the next node after the owner, which spreads a new cluster's standbys evenly. */
+        int bestFor(int partition) {
+            int owner = owners[partition];
+            return Collections.min(
+                    workers,
+                    Comparator.<Integer, Boolean>comparing(node -> node == owner)
+                            .thenComparingInt(node -> byOwner[owner][node])
+                            .thenComparingInt(node -> total[node])
+                            .thenComparingInt(node -> Math.floorMod(node - owner, total.length)));
+        }
+
+        boolean isMisplaced(int partition) {
+            int present = standbyOf[partition];
+            int best = bestFor(partition);
+            int lead = byOwner[owners[partition]][present] - byOwner[owners[partition]][best];
+            return lead > 1 || (lead == 1 && total[present] - total[best] > 1);
+        }
+
+        void place(int partition, int node) {
+            count(partition, -1);
+            standbyOf[partition] = node;
+            count(partition, 1);
+        }
+
+        private void count(int partition, int change) {
+            int standby = standbyOf[partition];
+            if (standby != NONE) {
+                total[standby] += change;
+                byOwner[owners[partition]][standby] += change;
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.windlass.engine.page;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * A growable array of longs, ints or bytes that stays in memory. Elements are zero until they are set. One thread at a
+ * time uses it.
+ */
+public final class PageArray implements AutoCloseable {
+    private static final MemorySegment[] NO_PAGES = {};
+
+    private final PagePool pool;
+    private final int pageShift;
+    private final int offsetMask;
+    private MemorySegment[] pages = NO_PAGES;
+    private int pageCount;
+
+    public PageArray(PagePool pool) {
+        this.pool = pool;
+        this.pageShift = Integer.numberOfTrailingZeros(pool.pageBytes());
+        this.offsetMask = pool.pageBytes() - 1;
+    }
+
+    public long capacityBytes() {
+        return (long) pageCount << pageShift;
+    }
+
+    /** Makes the array at least this long. */
+    public void reserve(long bytes) {
+        while (capacityBytes() < bytes) {
+            addPage().fill((byte) 0);
+        }
+    }
+
+    public long getLong(long index) {
+        long offset = index * Long.BYTES;
+        return pageAt(offset).get(JAVA_LONG_UNALIGNED, offset & offsetMask);
+    }
+
+    public void setLong(long index, long value) {
+        long offset = index * Long.BYTES;
+        pageAt(offset).set(JAVA_LONG_UNALIGNED, offset & offsetMask, value);
+    }
+
+    public int getInt(long index) {
+        long offset = index * Integer.BYTES;
+        return pageAt(offset).get(JAVA_INT_UNALIGNED, offset & offsetMask);
+    }
+
+    public void setInt(long index, int value) {
+        long offset = index * Integer.BYTES;
+        pageAt(offset).set(JAVA_INT_UNALIGNED, offset & offsetMask, value);
+    }
+
+    public byte getByte(long offset) {
+        return pageAt(offset).get(JAVA_BYTE, offset & offsetMask);
+    }
+
+    public void getBytes(long offset, byte[] target, int targetOffset, int length) {
+        for (int done = 0; done < length; ) {
+            int start = (int) (offset + done) & offsetMask;
+            int part = Math.min(length - done, offsetMask + 1 - start);
+            MemorySegment.copy(pageAt(offset + done), JAVA_BYTE, start, target, targetOffset + done, part);
+            done += part;
+        }
+    }
+
+    public void setBytes(long offset, byte[] source, int sourceOffset, int length) {
+        for (int done = 0; done < length; ) {
+            int start = (int) (offset + done) & offsetMask;
+            int part = Math.min(length - done, offsetMask + 1 - start);
+            MemorySegment.copy(source, sourceOffset + done, pageAt(offset + done), JAVA_BYTE, start, part);
+            done += part;
+        }
+    }
+
+    /** Copies the start of the page at an offset, as much as {@code target} holds. */
+    public void copyPage(long offset, MemorySegment target) {
+        MemorySegment.copy(pageAt(offset), 0, target, 0, target.byteSize());
+    }
+
+    /** Fills this empty array with the next section of an image. */
+    public void load(ImageFile.Reader image) {
+        for (long left = image.nextSection(); left > 0; left -= pool.pageBytes()) {
+            image.readPage(addPage());
+        }
+    }
+
+    /** Gives all pages back, which leaves the array empty. */
+    @Override
+    public void close() {
+        MemorySegment[] freed = Arrays.copyOf(pages, pageCount);
+        pages = NO_PAGES;
+        pageCount = 0;
+        for (int page = freed.length - 1; page >= 0; page--) {
+            pool.give(freed[page]);
+        }
+    }
+
+    private MemorySegment addPage() {
+        if (pageCount == pages.length) {
+            pages = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));
+        }
+        pages[pageCount] = pool.take();
+        return pages[pageCount++];
+    }
+
+    private MemorySegment pageAt(long offset) {
+        return pages[(int) (offset >>> pageShift)];
+    }
+}

@@ -1,0 +1,227 @@
+package dev.windlass.engine.page;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.Folder;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bytes that are added at one end, dropped at the other, and seldom read. One thread at a time uses it.
+ *
+ * <p>A full page does not change, so it can be {@linkplain #spill spilled} to a file once and for all. An image then needs
+ * only its checksum, which is compared when the page is first read. So reopening a log reads none of it, however long it is.
+ */
+public final class PageLog implements AutoCloseable {
+    private final PagePool pool;
+    private final PageFiles files;
+    private final Runnable onDamage;
+    private final int pageBytes;
+    private final int pageShift;
+
+    /** Those before {@link #firstInMemory} are spilled. */
+    private final List<Page> pages = new ArrayList<>();
+
+    private long firstPage;
+    private long firstInMemory;
+    private long end;
+
+    /** What an image says of a log, beside the page in which it ends. {@code checksums} is of the pages before that. */
+    public record Outline(long end, int[] checksums) {}
+
+    /** A page that is spilled has no memory until it has been checked. */
+    private static final class Page {
+        @Nullable
+        MemorySegment memory;
+
+        int checksum;
+    }
+
+    /** {@code onDamage} is told before a read of a damaged page throws, since a job's code may be what catches that. */
+    public PageLog(PagePool pool, Folder folder, String name, Runnable onDamage) {
+        this.pool = pool;
+        this.pageBytes = pool.pageBytes();
+        this.pageShift = Integer.numberOfTrailingZeros(pageBytes);
+        this.files = new PageFiles(folder, name, pageBytes);
+        this.onDamage = onDamage;
+    }
+
+    /** Returns how many bytes have been added, those that were dropped at the front included. */
+    public long end() {
+        return end;
+    }
+
+    /** Adds all of the bytes, or if it throws none. */
+    public void append(byte[] source) {
+        int length = source.length;
+        for (int done = 0; done < length; ) {
+            int start = offsetInPage(end + done);
+            int part = Math.min(length - done, pageBytes - start);
+            MemorySegment.copy(source, done, pageToWrite(end + done), JAVA_BYTE, start, part);
+            done += part;
+        }
+        end += length;
+    }
+
+    /** Adds all of the longs, or if it throws none. The log must hold nothing but longs. */
+    public void append(long[] source) {
+        long offset = end;
+        for (long value : source) {
+            pageToWrite(offset).set(JAVA_LONG_UNALIGNED, offsetInPage(offset), value);
+            offset += Long.BYTES;
+        }
+        end = offset;
+    }
+
+    public long getLong(long index) {
+        long offset = index * Long.BYTES;
+        return pageAt(offset).get(JAVA_LONG_UNALIGNED, offsetInPage(offset));
+    }
+
+    public byte[] getBytes(long offset, int length) {
+        byte[] bytes = new byte[length];
+        for (int done = 0; done < length; ) {
+            int start = offsetInPage(offset + done);
+            int part = Math.min(length - done, pageBytes - start);
+            MemorySegment.copy(pageAt(offset + done), JAVA_BYTE, start, bytes, done, part);
+            done += part;
+        }
+        return bytes;
+    }
+
+    /** Drops the bytes from an offset on. */
+    public void truncate(long newEnd) {
+        long last = newEnd >>> pageShift;
+        if (last < firstInMemory) {
+            MemorySegment spilled = pageAt(newEnd);
+            dropPages(last + 1, endPage());
+            page(last).memory = pool.take().copyFrom(spilled);
+            firstInMemory = last;
+        } else {
+            dropPages(Math.min(last + 1, endPage()), endPage());
+        }
+        end = newEnd;
+    }
+
+    /** Frees the pages that end by an offset. */
+    public void dropBefore(long offset) {
+        long first = offset >>> pageShift;
+        if (first > firstPage) {
+            dropPages(firstPage, first);
+            firstPage = first;
+            firstInMemory = Math.max(firstInMemory, first);
+            files.deleteBefore(first);
+        }
+    }
+
+    /**
+     * Moves the oldest full page that is in memory to a file, and tells whether there was one.
+     *
+     * @throws UncheckedIOException if the disk refuses it, which does no harm
+     */
+    public boolean spill() {
+        if (firstInMemory >= end >>> pageShift) {
+            return false;
+        }
+        MemorySegment memory = pageAt(firstInMemory << pageShift);
+        files.write(firstInMemory, memory);
+        Page page = page(firstInMemory++);
+        page.checksum = Checksums.of(memory);
+        page.memory = null;
+        pool.give(memory);
+        return true;
+    }
+
+    /** Describes the log up to an offset for an image, and adds the page in which that is. It spills all before. */
+    public Outline save(long upTo, ImageFile.Draft image) {
+        long last = upTo >>> pageShift;
+        while (firstInMemory < last) {
+            spill();
+        }
+        image.syncFirst(files.openNames());
+        image.addSection(
+                offsetInPage(upTo), (_, target) -> MemorySegment.copy(pageAt(upTo), 0, target, 0, target.byteSize()));
+        return new Outline(
+                upTo,
+                pages.subList(0, (int) (last - firstPage)).stream()
+                        .mapToInt(page -> page.checksum)
+                        .toArray());
+    }
+
+    /** Makes this empty log what {@link #save} described. */
+    public void load(Outline outline, ImageFile.Reader image) {
+        end = outline.end();
+        firstInMemory = end >>> pageShift;
+        firstPage = firstInMemory - outline.checksums().length;
+        for (int checksum : outline.checksums()) {
+            pages.add(new Page());
+            pages.getLast().checksum = checksum;
+        }
+        if (image.nextSection() > 0) {
+            image.readPage(pageToWrite(end));
+        }
+    }
+
+    /** Frees the memory, and leaves the files on the disk. */
+    @Override
+    public void close() {
+        dropPages(firstPage, endPage());
+        files.close();
+    }
+
+    private MemorySegment pageAt(long offset) {
+        Page page = page(offset >>> pageShift);
+        if (page.memory == null) {
+            page.memory = mapChecked(offset >>> pageShift, page.checksum);
+        }
+        return page.memory;
+    }
+
+    private MemorySegment mapChecked(long number, int checksum) {
+        String problem = "has the wrong checksum";
+        try {
+            MemorySegment mapped = files.map(number);
+            if (Checksums.of(mapped) == checksum) {
+                return mapped;
+            }
+        } catch (UncheckedIOException e) {
+            problem = "cannot be read: " + e.getMessage();
+        }
+        onDamage.run();
+        throw EngineException.unavailable("A page in a local file " + problem);
+    }
+
+    private MemorySegment pageToWrite(long offset) {
+        if (offset >>> pageShift == endPage()) {
+            Page added = new Page();
+            added.memory = pool.take();
+            pages.add(added);
+        }
+        return pageAt(offset);
+    }
+
+    /** Removes pages at either end. */
+    private void dropPages(long from, long to) {
+        for (long number = Math.max(from, firstInMemory); number < to; number++) {
+            pool.give(pageAt(number << pageShift));
+        }
+        pages.subList((int) (from - firstPage), (int) (to - firstPage)).clear();
+    }
+
+    private Page page(long number) {
+        return pages.get((int) (number - firstPage));
+    }
+
+    private long endPage() {
+        return firstPage + pages.size();
+    }
+
+    private int offsetInPage(long offset) {
+        return (int) offset & (pageBytes - 1);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.windlass.engine.page;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * All of one node's pages. It takes memory from the system as it is needed, and keeps it, because touching memory for the
+ * first time is what takes longest: up to two seconds for each gigabyte on a virtual machine. Any thread may use it.
+ */
+public final class PagePool {
+    public static final int DEFAULT_PAGE_BYTES = 64 << 10;
+
+    private static final int MIN_CHUNK_PAGES = 16;
+    private static final int MAX_CHUNK_BYTES = 4 << 20;
+
+    private final int pageBytes;
+    private final long capacityBytes;
+    private final SegmentAllocator system;
+    private final Deque<MemorySegment> free = new ArrayDeque<>();
+    private volatile long usedBytes;
+    private volatile long reservedBytes;
+
+    /**
+     * Creates an empty pool.
+     *
+     * @param pageBytes a power of two
+     * @param capacityBytes what the node may spend on pages. The pool does not refuse more, since a step that has begun
+     *     cannot wait for memory. Those who let work in keep below it.
+     * @param system gives memory that it has touched, and that lasts as long as the pool is used
+     */
+    public PagePool(int pageBytes, long capacityBytes, SegmentAllocator system) {
+        if (Integer.bitCount(pageBytes) != 1 || pageBytes < Long.BYTES) {
+            throw new IllegalArgumentException("A page cannot have " + pageBytes + " bytes");
+        }
+        this.pageBytes = pageBytes;
+        this.capacityBytes = capacityBytes;
+        this.system = system;
+    }
+
+    public int pageBytes() {
+        return pageBytes;
+    }
+
+    public long capacityBytes() {
+        return capacityBytes;
+    }
+
+    public long usedBytes() {
+        return usedBytes;
+    }
+
+    /** Returns what has been taken from the system, be it in use or not. */
+    public long reservedBytes() {
+        return reservedBytes;
+    }
+
+    /** Tells whether that many further bytes can be had without asking the system, or the capacity allows no more. */
+    public boolean hasSpare(long bytes) {
+        return reservedBytes >= Math.min(usedBytes + bytes, capacityBytes);
+    }
+
+    /** Takes a few more megabytes from the system, ahead of need. It holds up no other thread. */
+    public void reserveMore() {
+        long chunkBytes = Math.max((long) MIN_CHUNK_PAGES * pageBytes, Math.min(reservedBytes, MAX_CHUNK_BYTES));
+        MemorySegment chunk = system.allocate(chunkBytes, Long.BYTES);
+        synchronized (this) {
+            for (long offset = 0; offset < chunkBytes; offset += pageBytes) {
+                free.addLast(chunk.asSlice(offset, pageBytes));
+            }
+            reservedBytes += chunkBytes;
+        }
+    }
+
+    /** Returns a page that may hold anything. */
+    public MemorySegment take() {
+        while (true) {
+            synchronized (this) {
+                MemorySegment page = free.pollFirst();
+                if (page != null) {
+                    usedBytes += pageBytes;
+                    return page;
+                }
+            }
+            reserveMore();
+        }
+    }
+
+    /** Takes back a page, to which the caller keeps no reference. */
+    public synchronized void give(MemorySegment page) {
+        free.addFirst(page);
+        usedBytes -= pageBytes;
+    }
+}

@@ -1,0 +1,12 @@
+package dev.windlass.engine.protocol;
+
+/**
+ * What a node is to do about partitions that it does not own. It keeps any other copy on its disk as it is.
+ *
+ * @param follow those whose standby it is
+ * @param load those that it is about to take over, and so is to follow in memory
+ * @param delete those whose copies nobody needs any more
+ */
+public record Duties(int[] follow, int[] load, int[] delete) {
+    public static final Duties NONE = new Duties(new int[0], new int[0], new int[0]);
+}

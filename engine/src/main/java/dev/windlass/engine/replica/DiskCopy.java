@@ -1,0 +1,123 @@
+package dev.windlass.engine.replica;
+
+import dev.windlass.engine.log.Logged;
+import dev.windlass.engine.page.DamagedCopy;
+import dev.windlass.engine.page.ImageFile;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
+import dev.windlass.engine.state.StateImage;
+import dev.windlass.engine.wire.StoredFormat;
+import java.io.UncheckedIOException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * A partition's state on this node's disk: an image of a published window, and a {@link Tail} of later records. Without an
+ * image, the tail starts from nothing.
+ *
+ * <p>Methods that use the disk are for compute threads, one at a time. They may throw {@link UncheckedIOException}, and
+ * those that read {@link DamagedCopy}.
+ */
+final class DiskCopy {
+    private static final StoredFormat<Description> DESCRIPTION = new StoredFormat<>("image", Description.class, 1);
+    private static final String IMAGE = "image";
+    private static final String DRAFT = "image.draft";
+
+    /** The tail that makes a new image worth writing, as a share of the last. Replaying it takes as long as reading that. */
+    private static final int IMAGE_BYTES_PER_TAIL_BYTE = 4;
+
+    private final Folder folder;
+    private final PagePool pool;
+    private final long minTailBytes;
+    private final Tail tail;
+    private volatile long imageBytes;
+
+    private record Description(StateImage.Outline state, MemoryCopy.Standing journal) {}
+
+    DiskCopy(Folder folder, PagePool pool, long minTailBytes) {
+        this.folder = folder;
+        this.pool = pool;
+        this.minTailBytes = minTailBytes;
+        this.tail = new Tail(folder, minTailBytes);
+    }
+
+    Anchor end() {
+        return tail.end();
+    }
+
+    long tailBytes() {
+        return tail.bytes();
+    }
+
+    /** Returns how many bytes of records are enough for a new image. */
+    long tailLimit() {
+        return Math.max(minTailBytes, imageBytes / IMAGE_BYTES_PER_TAIL_BYTE);
+    }
+
+    /** Returns about how much memory the copy would take. */
+    long memoryBytes() {
+        return imageBytes + tail.bytes();
+    }
+
+    /** Finds out what is on the disk. */
+    void survey() {
+        read((_, _) -> {}, _ -> {});
+    }
+
+    /** Fills an empty copy with all that is on the disk. */
+    void loadInto(MemoryCopy copy, Consumer<Logged> replay) {
+        read(
+                (description, pages) -> {
+                    copy.state().load(description.state(), pages);
+                    copy.startFromImage(
+                            description.state().window(), description.state().floor(), description.journal());
+                },
+                replay);
+    }
+
+    void append(Logged record) {
+        tail.append(record);
+    }
+
+    Folder.File openDraft() {
+        folder.delete(DRAFT);
+        return folder.open(DRAFT);
+    }
+
+    /** Makes a draft, whose pages have all been written, the image. */
+    void finishDraft(Folder.File draft, StateImage image, MemoryCopy.Standing standing) {
+        image.pages().finish(folder, draft, DESCRIPTION.encode(new Description(image.outline(), standing)));
+        folder.rename(DRAFT, IMAGE);
+        imageBytes = draft.size();
+        tail.restartAt(standing.anchor());
+    }
+
+    void deleteDraft() {
+        folder.delete(DRAFT);
+    }
+
+    /** Deletes every file, which no copy in memory may still be using. */
+    void delete() {
+        folder.delete(IMAGE);
+        folder.names().forEach(folder::delete);
+        survey();
+    }
+
+    private void read(BiConsumer<Description, ImageFile.Reader> imageHandler, Consumer<Logged> recordHandler) {
+        Anchor start = Anchor.EMPTY;
+        imageBytes = 0;
+        if (folder.names().contains(IMAGE)) {
+            try (Folder.File file = folder.open(IMAGE)) {
+                ImageFile.Reader pages = ImageFile.Reader.open(file, pool)
+                        .filter(reader -> DESCRIPTION.isCurrent(reader.description()))
+                        .orElseThrow(
+                                () -> new DamagedCopy("The local image is cut short, damaged or of another format"));
+                Description description = DESCRIPTION.decode(pages.description());
+                imageHandler.accept(description, pages);
+                start = description.journal().anchor();
+                imageBytes = file.size();
+            }
+        }
+        tail.read(start, recordHandler);
+    }
+}

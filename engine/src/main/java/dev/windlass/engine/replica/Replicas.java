@@ -1,0 +1,153 @@
+package dev.windlass.engine.replica;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.protocol.Copy;
+import dev.windlass.engine.protocol.Duties;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.read.QueryQueue;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All of this node's replicas, and the standbys among them. */
+public final class Replicas {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+    private static final long RESERVE_MILLIS = 1_000;
+
+    /** A node keeps this share of its pages spare, so that a window's growth never waits for the system. */
+    private static final int USED_BYTES_PER_SPARE_BYTE = 16;
+
+    private final NodeContext node;
+    private final Permits heavyWork;
+    private final Map<Integer, Replica> replicas = new TreeMap<>();
+    private final Map<Integer, Standby> standbys = new TreeMap<>();
+    private final Set<Integer> owned = new TreeSet<>();
+
+    /** The partitions of which this node has, or is making, a copy. */
+    private final Set<Integer> held = new TreeSet<>();
+
+    /** {@code heavyWork} is held while a standby loads state or writes an image. */
+    public Replicas(NodeContext node, Permits heavyWork) {
+        this.node = node;
+        this.heavyWork = heavyWork;
+        node.platform().disk().partitionsAtStart().stream()
+                .filter(partition -> partition < node.settings().partitions())
+                .forEach(held::add);
+        node.fibers().spawn(this::keepPagesSpare);
+    }
+
+    /** Returns a partition's replica for its owner, as warm as its standby has kept it. */
+    public Replica own(int partition) {
+        stopStandby(partition);
+        owned.add(partition);
+        held.add(partition);
+        return replicaOf(partition);
+    }
+
+    /** Comes when a partition's owner has been stopped, which unloads the replica. */
+    public void disown(int partition) {
+        owned.remove(partition);
+    }
+
+    /** Starts and stops standbys, and deletes copies. */
+    public void direct(Duties duties) {
+        Set<Integer> loaded = notOwned(duties.load());
+        Set<Integer> followed = notOwned(duties.follow());
+        followed.addAll(loaded);
+        for (int partition : List.copyOf(standbys.keySet())) {
+            if (!followed.contains(partition)) {
+                stopStandby(partition);
+                whenIdle(partition, Replica::unload);
+            }
+        }
+        for (int partition : followed) {
+            held.add(partition);
+            standbys.computeIfAbsent(partition, _ -> new Standby(node, partition, replicaOf(partition), heavyWork))
+                    .setTakingOver(loaded.contains(partition));
+        }
+        for (int partition : notOwned(duties.delete())) {
+            if (!followed.contains(partition) && held.remove(partition)) {
+                whenIdle(partition, Replica::delete);
+            }
+        }
+    }
+
+    public List<Copy> report() {
+        return held.stream()
+                .map(partition -> new Copy(
+                        partition,
+                        Optional.ofNullable(standbys.get(partition))
+                                .map(Standby::warmth)
+                                .orElse(Copy.Warmth.STORED)))
+                .toList();
+    }
+
+    /** Returns a partition's queue if this node has a window of it in memory, as its owner or not. */
+    public Optional<QueryQueue> queriesOf(int partition, long window) {
+        return Optional.ofNullable(replicas.get(partition))
+                .flatMap(Replica::memory)
+                .filter(copy -> window <= copy.published())
+                .map(MemoryCopy::queries);
+    }
+
+    private void stopStandby(int partition) {
+        Optional.ofNullable(standbys.remove(partition)).ifPresent(Standby::stop);
+    }
+
+    private Replica replicaOf(int partition) {
+        return replicas.computeIfAbsent(partition, _ -> new Replica(node, partition));
+    }
+
+    private Set<Integer> notOwned(int[] partitions) {
+        return Arrays.stream(partitions)
+                .filter(partition -> !owned.contains(partition))
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Acts on a replica once its last user has let go, unless it has a new one by then. */
+    private void whenIdle(int partition, Consumer<Replica> action) {
+        Replica replica = replicaOf(partition);
+        node.fibers()
+                .spawn(() -> replica.use(() -> {
+                    try {
+                        if (!owned.contains(partition) && !standbys.containsKey(partition)) {
+                            action.accept(replica);
+                        }
+                    } catch (EngineException e) {
+                        LOG.warn("{}", e.getMessage());
+                    }
+                }));
+    }
+
+    /** Touches ahead of time the memory that the failure of any one node would have this one load state into. */
+    private void keepPagesSpare() {
+        PagePool pages = node.platform().pages();
+        while (true) {
+            node.fibers().sleep(RESERVE_MILLIS);
+            Map<Integer, Long> bytesByOwner = new HashMap<>();
+            standbys.keySet().stream()
+                    .filter(partition -> replicaOf(partition).memory().isEmpty())
+                    .forEach(partition -> bytesByOwner.merge(
+                            node.view().plan().owners()[partition],
+                            replicaOf(partition).memoryBytes(),
+                            Long::sum));
+            long spare = pages.usedBytes() / USED_BYTES_PER_SPARE_BYTE
+                    + bytesByOwner.values().stream().reduce(0L, Math::max);
+            while (!pages.hasSpare(spare)) {
+                node.fibers().compute(1, pages::reserveMore);
+            }
+        }
+    }
+}

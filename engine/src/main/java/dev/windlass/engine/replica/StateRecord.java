@@ -1,0 +1,39 @@
+package dev.windlass.engine.replica;
+
+import dev.windlass.engine.state.Version;
+import dev.windlass.engine.state.WindowChanges;
+import dev.windlass.engine.wire.StoredFormat;
+import java.util.List;
+
+/**
+ * One record of a state journal: what one batch did to a partition.
+ *
+ * <p>Changes are logged before they are committed, so a journal may hold some that never were. Each record therefore names
+ * the version that it builds on, and overrides whatever came after that.
+ *
+ * @param pass how many passes its first window had had before; a record of a later pass than 0 has no other window
+ */
+public record StateRecord(Version after, int pass, List<WindowChanges> windows) {
+    public static final StoredFormat<StateRecord> FORMAT = new StoredFormat<>("state", StateRecord.class, 3)
+            .orOlder(new StoredFormat<>("state", Format2.class, 2), Format2::upgrade)
+            .orOlder(new StoredFormat<>("state", Format2.class, 1), Format2::upgrade);
+
+    /** The format of each page of a checkpoint, which stands in for the records about the windows up to its own. */
+    public static final StoredFormat<WindowChanges> CHECKPOINT_PAGE =
+            new StoredFormat<>("state checkpoint", WindowChanges.class, 2).orPrevious();
+
+    /** As releases up to 0.2.0 stored it. They kept all of a window's passes or none. */
+    record Format2(long after, List<WindowChanges> windows) {
+        StateRecord upgrade() {
+            return new StateRecord(Version.endOf(after), 0, windows);
+        }
+    }
+
+    public long lastWindow() {
+        return windows.isEmpty() ? after.window() : windows.getLast().window();
+    }
+
+    Version versionAfter(WindowChanges changes) {
+        return Version.afterPass(changes.window(), pass);
+    }
+}

@@ -1,0 +1,166 @@
+package dev.windlass.engine.state;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.page.ImageFile;
+import dev.windlass.engine.page.PagePool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a table's rows by key, and adds and drops them.
+ *
+ * <p>It grows without a pause. Once its {@link Buckets} are nearly full, each new row also enters a few old ones in larger
+ * buckets, which take over when they have all. Partitions start at different sizes, so that they do not all hold two sets
+ * of buckets at the same time.
+ */
+final class KeyIndex implements AutoCloseable {
+    private static final int MIN_BUCKETS = 64;
+    private static final int MAX_BUCKETS = 1 << 30;
+    private static final double GROWTH = 1.5;
+    private static final double LOAD_TO_GROW = 0.72;
+    private static final double MAX_LOAD = 0.8;
+
+    /** Growing goes on each time that this many rows have been added. */
+    private static final int ROWS_PER_STEP = 64;
+
+    private final PagePool pool;
+    private final PagedRows rows;
+    private Buckets buckets;
+    private @Nullable Buckets larger;
+    private int nextStepAt;
+
+    KeyIndex(PagePool pool, PagedRows rows, int partition) {
+        this.pool = pool;
+        this.rows = rows;
+        int stagger = Keys.partitionOf(partition, (int) (MIN_BUCKETS * (GROWTH - 1)));
+        this.buckets = Buckets.empty(pool, rows, MIN_BUCKETS + stagger);
+    }
+
+    int find(long key, byte[] bytes, int offset, int length) {
+        return Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length));
+    }
+
+    int insert(long key, byte[] bytes, int offset, int length) {
+        int found = buckets.probe(key, bytes, offset, length);
+        if (found >= 0) {
+            return found;
+        }
+        int slot = rows.add(key, bytes, offset, length);
+        buckets.addAt(~found, key);
+        if (slot >= nextStepAt) {
+            catchUp();
+        }
+        return slot;
+    }
+
+    int[] insertKeysOf(Rows source) {
+        int[] slots = new int[source.size()];
+        for (int from = 0; from < slots.length; from += Buckets.PREFETCH_ROWS) {
+            int to = Math.min(from + Buckets.PREFETCH_ROWS, slots.length);
+            prefetch(source, from, to, slots);
+            for (int row = from; row < to; row++) {
+                slots[row] =
+                        insert(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
+            }
+        }
+        return slots;
+    }
+
+    /** Adds rows whose keys are distinct and not here yet. */
+    void addAll(Rows source) {
+        rows.addAll(source);
+        catchUp();
+    }
+
+    /** Drops all but the first rows. */
+    void truncate(int newSize) {
+        buckets.truncate(newSize);
+        if (larger != null) {
+            larger.truncate(newSize);
+        }
+        rows.truncate(newSize);
+    }
+
+    /** Adds the index of the first rows to an image, and returns its number of buckets. */
+    int save(int size, ImageFile.Draft image) {
+        buckets.save(size, image);
+        return buckets.count();
+    }
+
+    void load(int bucketCount, ImageFile.Reader image) {
+        buckets.close();
+        buckets = Buckets.load(pool, rows, bucketCount, image);
+    }
+
+    @Override
+    public void close() {
+        buckets.close();
+        if (larger != null) {
+            larger.close();
+        }
+    }
+
+    /**
+     * Loads the buckets and rows that some keys will probably need. The buckets are one loop and the rows another, in
+     * which no load decides a branch, so their cache misses overlap.
+     * The results go to {@code scratch} only so that the loads are not optimised away.
+     */
+    private void prefetch(Rows source, int from, int to, int[] scratch) {
+        if (rows.size() == 0) {
+            return;
+        }
+        for (int row = from; row < to; row++) {
+            scratch[row] = buckets.homeEntry(source.get(row, 0));
+        }
+        for (int row = from; row < to; row++) {
+            scratch[row] = Math.max(0, buckets.likelySlot(source.get(row, 0), scratch[row]));
+        }
+        for (int row = from; row < to; row++) {
+            scratch[row] = rows.touch(scratch[row]);
+        }
+    }
+
+    /** Enters all rows, and takes the growth as far as it must be by now to end before the buckets are full. */
+    private void catchUp() {
+        int size = rows.size();
+        if (size >= rowsAt(LOAD_TO_GROW, buckets.count())) {
+            Buckets next = largerFor(size);
+            int room = rowsAt(MAX_LOAD, buckets.count()) - size;
+            long added = Math.max(ROWS_PER_STEP, size - buckets.indexed());
+            next.addUpTo(room <= added ? size : (int) (next.indexed() + (size - next.indexed()) * added / room));
+            if (next.indexed() == size) {
+                Buckets outgrown = buckets;
+                buckets = next;
+                larger = null;
+                outgrown.close();
+            }
+        }
+        buckets.addUpTo(size);
+        nextStepAt = Math.max(rowsAt(LOAD_TO_GROW, buckets.count()), larger == null ? 0 : size + ROWS_PER_STEP - 1);
+    }
+
+    private Buckets largerFor(int size) {
+        if (larger != null && size < rowsAt(LOAD_TO_GROW, larger.count())) {
+            return larger;
+        }
+        int count = buckets.count();
+        while (size >= rowsAt(LOAD_TO_GROW, count)) {
+            if (count == MAX_BUCKETS) {
+                throw new IllegalStateException("One partition holds at most " + rowsAt(LOAD_TO_GROW, count) + " keys");
+            }
+            count = (int) Math.min(count * GROWTH, MAX_BUCKETS);
+        }
+        Buckets tooSmall = larger;
+        Buckets next = Buckets.empty(pool, rows, count);
+        larger = next;
+        if (tooSmall != null) {
+            tooSmall.close();
+        }
+        return next;
+    }
+
+    private static int rowsAt(double load, int bucketCount) {
+        return (int) (load * bucketCount);
+    }
+}

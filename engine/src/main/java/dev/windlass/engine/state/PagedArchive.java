@@ -1,0 +1,175 @@
+package dev.windlass.engine.state;
+
+import dev.windlass.api.Archive;
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.page.ImageFile;
+import dev.windlass.engine.page.PageArray;
+import dev.windlass.engine.page.PageLog;
+import dev.windlass.engine.page.PagePool;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Objects;
+import java.util.Optional;
+
+/** An {@link Archive} as small packed blocks in a {@link PageLog}. No block holds rows of two passes. */
+final class PagedArchive implements Archive, Part {
+    /** Reading one row decodes its whole block. */
+    private static final int BLOCK_ROWS = 256;
+
+    private static final int FIRST_ROW = 0;
+    private static final int OFFSET = 1;
+    private static final int BLOCK_FIELDS = 2;
+
+    private final ArchiveSpec spec;
+    private final PageLog log;
+    private final PageArray blocks;
+    private final Marks marks = new Marks();
+    private int blockCount;
+    private int size;
+    private int carriedSize;
+
+    /** What an image says of an archive, beside its pages. */
+    record Outline(int size, int blockCount, PageLog.Outline log, Rows marks) {}
+
+    PagedArchive(ArchiveSpec spec, PagePool pool, PageLog log) {
+        this.spec = spec;
+        this.log = log;
+        this.blocks = new PageArray(pool);
+    }
+
+    @Override
+    public void begin(Version version) {
+        carriedSize = size;
+        marks.begin(version, size);
+    }
+
+    @Override
+    public void append(Rows rows) {
+        Rows block = new Rows(spec.width());
+        for (int from = 0; from < rows.size(); from += BLOCK_ROWS) {
+            block.truncate(0);
+            block.addRange(rows, from, Math.min(rows.size(), from + BLOCK_ROWS));
+            appendBlock(block);
+        }
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public Rows read(int from, int to) {
+        Objects.checkFromToIndex(from, to, size);
+        Rows result = new Rows(spec.width(), to - from);
+        for (int block = blocksBefore(from + 1) - 1; result.size() < to - from; block++) {
+            int firstRow = (int) field(block, FIRST_ROW);
+            byte[] packed = log.getBytes(offsetOf(block), (int) (offsetOf(block + 1) - offsetOf(block)));
+            Rows rows = Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.nativeOrder()));
+            result.addRange(rows, Math.max(0, from - firstRow), Math.min(rows.size(), to - firstRow));
+        }
+        return result;
+    }
+
+    /** Returns what the pass that began last has added so far, if anything. */
+    Optional<WindowChanges.ArchiveChanges> changes() {
+        return size == carriedSize
+                ? Optional.empty()
+                : Optional.of(new WindowChanges.ArchiveChanges(spec.name(), read(carriedSize, size)));
+    }
+
+    @Override
+    public void rollBackTo(Version version) {
+        int newSize = sizeAt(version);
+        int keptBlocks = blocksBefore(newSize);
+        log.truncate(offsetOf(keptBlocks));
+        blockCount = keptBlocks;
+        size = newSize;
+        marks.dropAfter(version);
+    }
+
+    @Override
+    public void forgetBefore(Version version) {
+        marks.dropThrough(version);
+    }
+
+    @Override
+    public boolean spill() {
+        return log.spill();
+    }
+
+    @Override
+    public long contentBytes() {
+        return log.end();
+    }
+
+    ArchiveView asOf(long window) {
+        int visibleSize = sizeAt(Version.endOf(window));
+        return new ArchiveView() {
+            @Override
+            public int size() {
+                return visibleSize;
+            }
+
+            @Override
+            public Rows read(int from, int to) {
+                Objects.checkFromToIndex(from, to, visibleSize);
+                return PagedArchive.this.read(from, to);
+            }
+        };
+    }
+
+    /** Adds the archive to an image, as it was at a version that will not be rolled back. */
+    Outline save(Version version, ImageFile.Draft image) {
+        int savedSize = sizeAt(version);
+        int savedBlocks = blocksBefore(savedSize);
+        image.addSection((long) savedBlocks * BLOCK_FIELDS * Long.BYTES, blocks::copyPage);
+        return new Outline(savedSize, savedBlocks, log.save(offsetOf(savedBlocks), image), marks.save(version));
+    }
+
+    void load(Outline outline, ImageFile.Reader image) {
+        blocks.load(image);
+        log.load(outline.log(), image);
+        marks.load(outline.marks());
+        blockCount = outline.blockCount();
+        size = outline.size();
+    }
+
+    @Override
+    public void close() {
+        blocks.close();
+        log.close();
+    }
+
+    /** A job's stack may overflow in any call here, so the block counts only once it is whole. */
+    private void appendBlock(Rows block) {
+        int newSize = Math.addExact(size, block.size());
+        byte[] packed = new byte[Math.toIntExact(block.packedBytes())];
+        block.writePackedTo(ByteBuffer.wrap(packed).order(ByteOrder.nativeOrder()));
+        blocks.reserve((blockCount + 1L) * BLOCK_FIELDS * Long.BYTES);
+        blocks.setLong((long) blockCount * BLOCK_FIELDS + FIRST_ROW, size);
+        blocks.setLong((long) blockCount * BLOCK_FIELDS + OFFSET, log.end());
+        log.append(packed);
+        blockCount++;
+        size = newSize;
+    }
+
+    private int sizeAt(Version version) {
+        return (int) marks.lengthAt(version, size);
+    }
+
+    /** Returns how many blocks start before a row. */
+    private int blocksBefore(int row) {
+        return Bisection.first(blockCount, block -> field(block, FIRST_ROW) >= row);
+    }
+
+    private long offsetOf(int block) {
+        return block == blockCount ? log.end() : field(block, OFFSET);
+    }
+
+    private long field(int block, int field) {
+        return blocks.getLong((long) block * BLOCK_FIELDS + field);
+    }
+}

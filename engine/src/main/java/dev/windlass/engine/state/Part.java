@@ -1,0 +1,21 @@
+package dev.windlass.engine.state;
+
+/** What tables and archives have in common: a history that can be cut at either end. */
+interface Part extends AutoCloseable {
+    /** Starts the pass that leads to a version. */
+    void begin(Version version);
+
+    void rollBackTo(Version version);
+
+    /** Frees what only earlier versions need. */
+    void forgetBefore(Version version);
+
+    /** Moves one page that is seldom read to the disk, and tells whether there was one. */
+    boolean spill();
+
+    /** Returns about how many bytes the newest version holds. */
+    long contentBytes();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,21 @@
+package dev.windlass.engine.state;
+
+import dev.windlass.engine.page.ImageFile;
+import java.util.List;
+
+/** One partition's state as it lies in memory, about to be written to a file. */
+public record StateImage(Outline outline, ImageFile.Draft pages) {
+    /**
+     * All of it that is not in pages.
+     *
+     * @param window the last that it holds
+     * @param floor the earliest window whose end state it holds
+     * @param layout the names of its tables and archives, in order
+     */
+    public record Outline(
+            long window,
+            long floor,
+            List<String> layout,
+            List<VersionedTable.Outline> tables,
+            List<PagedArchive.Outline> archives) {}
+}

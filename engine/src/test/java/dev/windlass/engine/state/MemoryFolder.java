@@ -1,0 +1,73 @@
+package dev.windlass.engine.state;
+
+import dev.windlass.engine.platform.Folder;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Files of a fixed capacity in the heap. */
+final class MemoryFolder implements Folder {
+    private static final int FILE_BYTES = 1 << 18;
+
+    private final Map<String, MemoryFile> files = new TreeMap<>();
+
+    private static final class MemoryFile implements File {
+        final MemorySegment bytes = MemorySegment.ofArray(new byte[FILE_BYTES]);
+        long size;
+
+        @Override
+        public long size() {
+            return size;
+        }
+
+        @Override
+        public void read(long position, MemorySegment target) {
+            target.copyFrom(bytes.asSlice(position, target.byteSize()));
+        }
+
+        @Override
+        public void write(long position, MemorySegment source) {
+            bytes.asSlice(position).copyFrom(source);
+            size = Math.max(size, position + source.byteSize());
+        }
+
+        @Override
+        public MemorySegment map(long length) {
+            return bytes;
+        }
+
+        @Override
+        public void sync() {}
+
+        @Override
+        public void close() {}
+    }
+
+    /** Returns what another process would find. */
+    MemoryFolder copy() {
+        MemoryFolder copy = new MemoryFolder();
+        files.forEach((name, file) -> copy.open(name).write(0, file.bytes.asSlice(0, file.size)));
+        return copy;
+    }
+
+    @Override
+    public List<String> names() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public File open(String name) {
+        return files.computeIfAbsent(name, _ -> new MemoryFile());
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        files.put(to, files.remove(from));
+    }
+
+    @Override
+    public void delete(String name) {
+        files.remove(name);
+    }
+}
