@@ -136,7 +136,7 @@ public final class Election {
                 fibers.now(),
                 vacancy.leaseEnd(),
                 new Directive.Starvation(patience(), node.view().starvation().signs()));
-        cell.update(control -> control.claimedBy(node.id()));
+        cell.update(control -> control.claimedBy(node.id()).withShape(shape));
         LOG.info(
                 "Node {} is the coordinator for term {}",
                 node.id(),
@@ -202,7 +202,8 @@ public final class Election {
     private Cell<Control> look() {
         Control initial = Control.initial(shape, node.settings().clock());
         Cell<Control> cell = Cell.read(fibers, node.platform().metadata(), Control.KEY, Control.FORMAT, initial);
-        shape.requireSameAs(cell.value().plan().shape());
+        shape.requireSameAs(
+                cell.value().plan().shape().withArchivesOf(node.catalog().job()));
         if (term > 0 && cell.value().term() > term) {
             turnover.fail();
         }
