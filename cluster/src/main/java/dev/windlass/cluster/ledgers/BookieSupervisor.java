@@ -25,6 +25,9 @@ final class BookieSupervisor implements AutoCloseable {
     private static final Duration HOPELESS_INTERVAL = Duration.ofSeconds(3);
     private static final int FAILURES_BEFORE_SETTING_ASIDE = 3;
 
+    private static final String REFILL_BY_HAND =
+            "If the other node's disk is sound, move this directory away, and the other node will refill it";
+
     private final Peers peers;
     private final Catalog catalog;
     private final LedgerClient client;
@@ -57,8 +60,11 @@ final class BookieSupervisor implements AutoCloseable {
             startRun(held);
         } catch (IOException | RuntimeException e) {
             if (!space.isFull() && !canSealWithoutThisNode()) {
+                String remedy = peers.copies() == 1 ? SoleCopies.REMEDY : REFILL_BY_HAND;
                 throw new IOException(
-                        "The ledgers in " + directory.store() + " cannot be opened: " + e.getMessage(), e);
+                        "The ledgers in %s cannot be opened: %s. %s"
+                                .formatted(directory.store(), e.getMessage(), remedy),
+                        e);
             }
             noteFailure(e);
         }

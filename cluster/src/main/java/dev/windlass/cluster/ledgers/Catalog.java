@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * /ledgers                      the format and the cluster's random name
  * /ledgers/records/ID           see {@link LedgerRecords}
  * /ledgers/nodes                see {@link NodeRegister}
- * /ledgers/nodes/N/ID           node N has, or once had, a copy of the ledger
+ * /ledgers/nodes/N/ID           node N has, or once had, a copy of the ledger; if it is the only one, the last entry
+ *                               that may have been confirmed (see {@link SoleCopies})
  * /ledgers/nodes/N/ID.VERSION   asks node N to check its copy
  * /ledgers/owned-by-NAME/ID     the ledger was created for that owner
  * </pre>
@@ -106,6 +107,11 @@ final class Catalog implements AutoCloseable {
     CompletableFuture<Versioned<LedgerMetadata>> update(LedgerMetadata metadata, Version current, Set<Integer> check) {
         return session.call(zooKeeper -> {
             long ledgerId = metadata.getLedgerId();
+            if (metadata.isClosed()
+                    && LedgerRecords.hasOneCopy(metadata)
+                    && metadata.getLastEntryId() < lastConfirmed(zooKeeper, metadata)) {
+                throw new BKException.BKLedgerRecoveryException();
+            }
             int version = numberOf(current);
             LedgerMetadata annotated = LedgerRecords.annotated(metadata);
             List<Op> changes = new ArrayList<>();
@@ -123,6 +129,17 @@ final class Catalog implements AutoCloseable {
             }
             return new Versioned<>(annotated, new LongVersion(version + 1L));
         });
+    }
+
+    /** Notes that the only copy of a ledger has synced an entry. The ledger can then not be closed without it. */
+    CompletableFuture<Void> noteConfirmed(LedgerMetadata metadata, long entryId) {
+        byte[] note = Long.toString(entryId).getBytes(US_ASCII);
+        return session.run(zooKeeper -> zooKeeper.setData(soleCopyPath(metadata), note, ANY_VERSION));
+    }
+
+    /** Returns the last entry that was {@linkplain #noteConfirmed noted}, or -1. */
+    CompletableFuture<Long> lastConfirmed(LedgerMetadata metadata) {
+        return session.call(zooKeeper -> lastConfirmed(zooKeeper, metadata));
     }
 
     CompletableFuture<Void> delete(long ledgerId) {
@@ -281,6 +298,17 @@ final class Catalog implements AutoCloseable {
         return new Versioned<>(LedgerRecords.decode(ledgerId, record), new LongVersion(stat.getVersion()));
     }
 
+    /** A cluster with one copy has one voter, so this read is never stale. */
+    private static long lastConfirmed(ZooKeeper zooKeeper, LedgerMetadata metadata)
+            throws KeeperException, InterruptedException, BKException {
+        try {
+            byte[] note = zooKeeper.getData(soleCopyPath(metadata), false, null);
+            return note.length == 0 ? -1 : Long.parseLong(new String(note, US_ASCII));
+        } catch (KeeperException.NoNodeException _) {
+            throw new BKException.BKNoSuchLedgerExistsOnMetadataServerException();
+        }
+    }
+
     static Index list(ZooKeeper zooKeeper, int node) throws KeeperException, InterruptedException {
         Stat stat = new Stat();
         Set<Long> ledgers = new HashSet<>();
@@ -333,6 +361,10 @@ final class Catalog implements AutoCloseable {
 
     static String recordPath(long ledgerId) {
         return RECORDS + "/" + ledgerId;
+    }
+
+    private static String soleCopyPath(LedgerMetadata metadata) {
+        return indexPath(LedgerRecords.lastNodes(metadata).getFirst(), metadata.getLedgerId());
     }
 
     private static String ownerPath(String owner) {

@@ -14,7 +14,7 @@ import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.StatsLogger;
 import org.jspecify.annotations.Nullable;
 
-/** BookKeeper's storage, made to distrust its journal after a crash and itself after a failed write. */
+/** BookKeeper's storage, made to distrust its journal after a crash, its entry logs when it compacts them, and itself after a failed write. */
 final class CheckedStorage extends DbLedgerStorage {
     private volatile boolean replayingJournal = true;
     private volatile boolean closing;
@@ -75,7 +75,10 @@ final class CheckedStorage extends DbLedgerStorage {
                 ledgers,
                 entryDirectories,
                 indexDirectories,
-                entryLogger,
+                new CheckedEntryLogs(
+                        entryLogger,
+                        entryDirectories.getAllLedgerDirs().getFirst().toPath(),
+                        this),
                 stats,
                 allocator,
                 writeCacheBytes,

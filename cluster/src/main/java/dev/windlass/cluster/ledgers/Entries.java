@@ -22,6 +22,8 @@ final class Entries {
     /** BookKeeper's entry id for the engine's entry 0. */
     static final int FIRST_ENTRY_ID = 1;
 
+    static final long NO_LEDGER_ID = 0;
+
     /** A ledger that is in no catalog, to which anyone may write to see whether a bookie answers. */
     static final long PROBE_LEDGER_ID = 1;
 

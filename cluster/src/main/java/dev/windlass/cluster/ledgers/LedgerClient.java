@@ -42,6 +42,7 @@ final class LedgerClient implements AutoCloseable {
     private final BookieClientImpl bookies;
     private final Map<?, ?> poolsByBookie;
     private final StallWatch stallWatch;
+    private final SoleCopies soleCopies;
 
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
         this.peers = peers;
@@ -56,6 +57,7 @@ final class LedgerClient implements AutoCloseable {
         }
         bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
         poolsByBookie = poolsOf(bookies);
+        soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         stallWatch = new StallWatch(peers, this::probe, this::disconnect);
         stallWatch.start(bookKeeper.getClientCtx().getScheduler());
         peers.config().known().onChange(this::leaveOldAddresses);
@@ -87,7 +89,10 @@ final class LedgerClient implements AutoCloseable {
             if (!record.getValue().isClosed()) {
                 LedgerRecords.lastNodes(record.getValue()).forEach(this::callRoll);
             }
-            return opening(ledgerId).withRecovery(true).execute();
+            return opening(ledgerId)
+                    .withRecovery(true)
+                    .execute()
+                    .exceptionallyCompose(failure -> soleCopies.explainSeal(record.getValue(), failure));
         });
     }
 
@@ -106,7 +111,9 @@ final class LedgerClient implements AutoCloseable {
         // One bookie answers the whole batch, and only entries of the same fragment are known to be on it.
         Long nextFragment = ledger.getLedgerMetadata().getAllEnsembles().higherKey(first);
         long count = Math.min(nextFragment == null ? end : Math.min(end, nextFragment), first + BATCH_ENTRIES) - first;
-        return ledger.batchReadUnconfirmedAsync(first, (int) count, BATCH_BYTES).thenApply(LedgerClient::copyAndFree);
+        return ledger.batchReadUnconfirmedAsync(first, (int) count, BATCH_BYTES)
+                .thenApply(LedgerClient::copyAndFree)
+                .exceptionallyCompose(failure -> soleCopies.explainRead(ledger.getLedgerMetadata(), first, failure));
     }
 
     /** Copies confirmed entries, from {@code first} up to {@code end}, to one bookie. It waits until they are synced. */

@@ -103,6 +103,10 @@ final class LedgerRecords {
         return metadata.isClosed() && metadata.getCustomMetadata().containsKey(RECOVERING);
     }
 
+    static boolean hasOneCopy(LedgerMetadata metadata) {
+        return metadata.getWriteQuorumSize() == 1;
+    }
+
     /** Returns the nodes of the last fragment. */
     static List<Integer> lastNodes(LedgerMetadata metadata) {
         return Peers.nodesOf(metadata.getAllEnsembles().lastEntry().getValue());

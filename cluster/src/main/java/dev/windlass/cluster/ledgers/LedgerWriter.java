@@ -4,29 +4,40 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.WriteHandle;
 
 /** Appends to one ledger. BookKeeper confirms entries in order, and closes the ledger at the first failure. */
 final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWatch.Watched {
     private static final byte[] HEADER = {'W', 'L', 1};
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
     private final StallWatch stallWatch;
     private final WriteHandle handle;
+
+    /** Present if there is no other copy to show that this one has lost its end. See {@link SoleCopies}. */
+    private final Optional<ConfirmedEnd> confirmedEnd;
+
     private final AtomicLong started = new AtomicLong();
     private final AtomicLong finished = new AtomicLong();
     private volatile boolean closed;
 
-    private LedgerWriter(LedgerClient client, WriteHandle handle) {
+    private LedgerWriter(LedgerClient client, Catalog catalog, WriteHandle handle) {
         super(client, handle);
         this.stallWatch = client.stallWatch();
         this.handle = handle;
+        LedgerMetadata ledger = handle.getLedgerMetadata();
+        this.confirmedEnd = LedgerRecords.hasOneCopy(ledger)
+                ? Optional.of(new ConfirmedEnd(entryId -> catalog.noteConfirmed(ledger, entryId)))
+                : Optional.empty();
     }
 
     static CompletableFuture<Ledgers.Writer> create(LedgerClient client, Catalog catalog, String owner) {
         return client.create(owner).thenCompose(handle -> {
-            LedgerWriter writer = new LedgerWriter(client, handle);
+            LedgerWriter writer = new LedgerWriter(client, catalog, handle);
             writer.stallWatch.watch(writer);
             return writer.append(HEADER).<Ledgers.Writer>thenApply(_ -> writer).exceptionallyCompose(failure -> {
                 writer.close();
@@ -50,13 +61,14 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         }
         started.incrementAndGet();
         return handle.appendAsync(entry)
+                .whenComplete((_, _) -> finished.incrementAndGet())
+                .thenCompose(
+                        entryId -> confirmedEnd.map(end -> end.include(entryId)).orElse(DONE))
                 .whenComplete((_, failure) -> {
-                    finished.incrementAndGet();
                     if (failure != null) {
                         close();
                     }
-                })
-                .thenAccept(_ -> {});
+                });
     }
 
     @Override

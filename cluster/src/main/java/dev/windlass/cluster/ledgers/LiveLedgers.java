@@ -37,8 +37,8 @@ final class LiveLedgers extends CatalogLedgerManager {
             public LedgerRange next() throws IOException {
                 delivered = true;
                 Set<Long> kept = storedAndNotDeleted();
-                // A range cannot be empty, and no ledger has this id.
-                kept.add(0L);
+                // A range cannot be empty.
+                kept.add(Entries.NO_LEDGER_ID);
                 return new LedgerRange(kept);
             }
         };

@@ -42,6 +42,7 @@ final class LocalBookie implements AutoCloseable {
         DurableFiles.createDirectories(store);
         ServerConfiguration settings = BookieSettings.of(config, store, space.fileMib());
         createLayout(settings);
+        JournalFiles.requirePlausible(settings, markOf(settings));
         LedgerDirsManager directories = new LedgerDirsManager(settings, settings.getLedgerDirs(), new NeverFull());
         LiveLedgers live = new LiveLedgers(catalog, config.id(), storage);
         OpenIndexes.requireReadable(
@@ -101,10 +102,16 @@ final class LocalBookie implements AutoCloseable {
         DurableFiles.createDirectories(journal);
         DurableFiles.createDirectories(entries);
         // Without this mark of where to replay the journal from, BookKeeper logs an error and assumes the start.
-        Path mark = entries.resolve("lastMark");
+        Path mark = markOf(settings);
         if (Files.notExists(mark)) {
             Files.write(mark, new byte[2 * Long.BYTES]);
         }
+    }
+
+    private static Path markOf(ServerConfiguration settings) {
+        return BookieImpl.getCurrentDirectory(settings.getLedgerDirs()[0])
+                .toPath()
+                .resolve("lastMark");
     }
 
     /** {@link DiskSpace} decides when the disk is full. */

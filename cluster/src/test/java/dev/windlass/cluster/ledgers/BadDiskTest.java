@@ -6,9 +6,11 @@ import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -123,6 +125,24 @@ class BadDiskTest {
                 () -> Files.notExists(cluster.dataDir(2).resolve("ledgers/damaged")));
     }
 
+    /** Replaying it would run out of memory, so the store must be given up before that. */
+    @Test
+    void aStoreWithADamagedLengthInItsJournalIsRefilled() throws Exception {
+        cluster.stopAndDropJournal(2);
+        cluster.start(2);
+        List<Long> ledgers = List.of(write(cluster.node(0), 60).id());
+        cluster.stop(2);
+        Path store = cluster.dataDir(2).resolve("ledgers/store-1");
+        Files.delete(store.resolve("entries/current/lastMark"));
+        Path journal = DurableFiles.list(store.resolve("journal/current")).getFirst();
+        byte[] bytes = Files.readAllBytes(journal);
+        ByteBuffer.wrap(bytes).putInt(512, Integer.MAX_VALUE);
+        Files.write(journal, bytes);
+        cluster.start(2);
+
+        assertNodeTwoAloneHolds(ledgers, 60);
+    }
+
     /** The store opens its parts in turn, so those before the damaged one are open when it fails. */
     @ParameterizedTest
     @ValueSource(strings = {"/current/ledgers/MANIFEST-", "/current/locations/MANIFEST-", "/current/locations/CURRENT"})
@@ -151,9 +171,7 @@ class BadDiskTest {
         cluster.awaitComplete();
 
         // The node is running, and reads from its own bookie first.
-        List<Path> entryLogs = cluster.files(2).stream()
-                .filter(file -> file.toString().matches(".*/current/[0-9a-f]+\\.log"))
-                .toList();
+        List<Path> entryLogs = cluster.entryLogs(2);
         assertThat(entryLogs).isNotEmpty();
         for (Path file : entryLogs) {
             damage.applyTo(file);

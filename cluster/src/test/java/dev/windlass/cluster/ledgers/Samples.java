@@ -3,6 +3,7 @@ package dev.windlass.cluster.ledgers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.platform.Ledgers;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,14 @@ final class Samples {
         byte[] entry = new byte[random.nextInt(index % 10 == 9 ? 200_000 : 500)];
         random.nextBytes(entry);
         return entry;
+    }
+
+    /** Returns the bytes that an entry starts with on a bookie's disk. */
+    static byte[] storedIds(long ledgerId, long entryId) {
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(ledgerId)
+                .putLong(entryId)
+                .array();
     }
 
     /** Appends entries without waiting between them, and then waits for all. */

@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
@@ -197,6 +198,26 @@ final class TestCluster implements AutoCloseable {
         DurableFiles.deleteTree(dataDir(node));
     }
 
+    /** Stops a node, and leaves its entries in its entry logs alone, so that no replay of the journal mends them. */
+    void stopAndDropJournal(int node) throws IOException {
+        stop(node);
+        DurableFiles.deleteTree(dataDir(node).resolve("ledgers/store-1/journal"));
+        Files.delete(dataDir(node).resolve("ledgers/store-1/entries/current/lastMark"));
+    }
+
+    /** Flips one bit in a stopped node's entry log, at some distance from given bytes, and returns the file. */
+    Path flipBit(int node, byte[] landmark, int distance) throws IOException {
+        for (Path log : entryLogs(node)) {
+            byte[] bytes = Files.readAllBytes(log);
+            int position = Bytes.indexOf(bytes, landmark);
+            if (position >= 0) {
+                bytes[position + distance] ^= 1;
+                return Files.write(log, bytes);
+            }
+        }
+        throw new AssertionError("No entry log of node " + node + " has these bytes");
+    }
+
     /** Copies a stopped node's disk, for {@link #rollBack}. */
     void backUp(int node) throws IOException {
         Path backup = root.resolve("backup-" + node);
@@ -217,6 +238,12 @@ final class TestCluster implements AutoCloseable {
         return FileUtils.listFiles(dataDir(node).toFile(), null, true).stream()
                 .map(File::toPath)
                 .sorted()
+                .toList();
+    }
+
+    List<Path> entryLogs(int node) {
+        return files(node).stream()
+                .filter(file -> file.toString().matches(".*/current/[0-9a-f]+\\.log"))
                 .toList();
     }
 

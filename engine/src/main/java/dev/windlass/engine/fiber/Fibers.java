@@ -1,6 +1,7 @@
 package dev.windlass.engine.fiber;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.DataLoss;
 import dev.windlass.engine.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -109,9 +110,13 @@ public final class Fibers {
             return future.join();
         } catch (CompletionException | CancellationException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            throw cause instanceof EngineException known
-                    ? known
-                    : EngineException.unavailable(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+            if (cause instanceof EngineException known) {
+                throw known;
+            }
+            EngineException unavailable =
+                    EngineException.unavailable(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+            unavailable.initCause(cause);
+            throw unavailable;
         }
     }
 
@@ -167,12 +172,19 @@ public final class Fibers {
         rethrowing(done);
     }
 
-    /** Repeats an attempt, with pauses that grow, for as long as it throws {@link EngineException}. */
+    /**
+     * Repeats an attempt, with pauses that grow, for as long as it throws {@link EngineException}.
+     *
+     * @throws DataLoss if that is the cause. No try can succeed, and the node cannot do without it, so this stops the node
+     */
     public <T> T retry(Supplier<T> attempt, Consumer<EngineException> onFailure) {
         for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis = Math.min(2 * pauseMillis, maxPauseMillis)) {
             try {
                 return attempt.get();
             } catch (EngineException e) {
+                if (e.getCause() instanceof DataLoss loss) {
+                    throw loss;
+                }
                 onFailure.accept(e);
             }
             sleep(

@@ -50,8 +50,9 @@ final class Fragments {
         int entry = Span.entryOf(span.start());
         int end = Span.entryOf(span.end());
         if (ledger.size() < end) {
-            throw EngineException.unavailable(
-                    "Ledger " + ledger.id() + " has only " + ledger.size() + " of its " + end + " entries");
+            throw EngineException.unavailable("Ledger " + ledger.id() + " has only " + ledger.size() + " of its " + end
+                    + " confirmed entries, so more disks have lost data than its copies can make up for."
+                    + " Restore a backup into a new cluster");
         }
         List<byte[]> pieces = new ArrayList<>();
         int largest = 1;

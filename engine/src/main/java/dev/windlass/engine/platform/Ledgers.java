@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
  * Replicated append-only logs, each written by one node, once.
  *
  * <p>Every future completes within a few seconds, and fails if too few copies can be reached. The store replaces lost
- * and damaged copies by itself, and may seal a ledger under its writer to do so.
+ * and damaged copies by itself, and may seal a ledger under its writer to do so. If a ledger has only one copy, and
+ * that has lost confirmed entries, sealing or reading fails with a {@link DataLoss}.
  */
 public interface Ledgers {
     /** The largest entry that the engine appends. */

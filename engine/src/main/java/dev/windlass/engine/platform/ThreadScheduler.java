@@ -17,6 +17,9 @@ public final class ThreadScheduler implements Scheduler {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
     private static final int INTERNAL_ERROR_STATUS = 70;
 
+    /** Tells a supervisor that starting the node again will not help. */
+    private static final int STAY_DOWN_STATUS = 78;
+
     /** Threads beyond the cores. A loop's steps occupy one for each core, and make as many partitions' queries wait. */
     private static final int SPARE_THREADS = 2;
 
@@ -175,6 +178,9 @@ public final class ThreadScheduler implements Scheduler {
     private void runAndUnlock(Runnable task) {
         try {
             task.run();
+        } catch (DataLoss loss) {
+            LOG.error("Stopping this node: {}", loss.getMessage());
+            Runtime.getRuntime().halt(STAY_DOWN_STATUS);
         } catch (RuntimeException | Error e) {
             // The node's state is now unknown. Dying is a fault that the cluster is built to survive.
             LOG.error("Stopping this node: {}", e.getMessage(), e);
