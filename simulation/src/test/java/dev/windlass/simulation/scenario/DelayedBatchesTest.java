@@ -109,6 +109,21 @@ class DelayedBatchesTest {
     }
 
     @Test
+    void windowsGoOnClosingWhileSomeBatchIsAlwaysUnread() {
+        Scenario s = onWallClock(1);
+        s.run(() -> {
+            s.clients.writer().refuseUnread(0.3);
+            CompletableFuture<Void> producer = s.world.fork(() -> produce(s, 25, 40_000));
+            s.world.sleep(39_000);
+
+            assertThat(s.clients.status().firstOpenWindow())
+                    .isGreaterThan(s.cluster.settings().windowOf(s.clients.watermark().now() - 20_000));
+            producer.join();
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    @Test
     void aNodeThatDiesInTheGraceCostsNoMoreThanTheTimeWithoutIngest() {
         Scenario s = onWallClock(1);
         s.windowMillis = 20_000;

@@ -1,0 +1,41 @@
+package dev.windlass.engine.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SilentNodesTest {
+    private static final long SINCE = 100_000;
+
+    private final SilentNodes nodes = new SilentNodes();
+
+    @Test
+    void theLongerANodeIsSilentTheLessItCanHold() {
+        assertThat(whileSilentAt(SINCE + 1_500)).isNegative();
+        assertThat(whileSilentAt(SINCE + 2_000)).isEqualTo(SINCE);
+        assertThat(whileSilentAt(SINCE + 9_999)).isEqualTo(SINCE);
+        assertThat(whileSilentAt(SINCE + 30_000)).isEqualTo(SINCE + 25_000);
+        assertThat(whileSilentAt(SINCE + 60_000)).isEqualTo(SINCE + 60_000);
+    }
+
+    @Test
+    void aNodeThatReturnsDuringAnOutageHoldsEveryWindowUntilItsClientsHaveRetried() {
+        long back = SINCE + 120_000;
+        nodes.note(1, SINCE, back, true);
+
+        assertThat(nodes.outstandingSince(back + 1_999)).isNegative();
+        assertThat(nodes.outstandingSince(back + 2_000)).isEqualTo(back + 2_000);
+    }
+
+    @Test
+    void anOutageThatEndsWithoutTheNodeLeavesEarlierWindowsFreeToClose() {
+        nodes.note(1, SINCE, SINCE + 2_400, true);
+
+        assertThat(whileSilentAt(SINCE + 2_500)).isEqualTo(SINCE);
+    }
+
+    private long whileSilentAt(long now) {
+        nodes.note(1, SINCE, now, false);
+        return nodes.outstandingSince(now);
+    }
+}
