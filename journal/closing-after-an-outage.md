@@ -4,46 +4,96 @@
 
 An outage of ours must not make a client's links late, but every second that a window is kept open counts as lag.
 
-## Options
+Release 0.2.0 had six rules for this, each added for one incident, and all but one held every window alike. Three ordinary
+cases got through them. With three nodes of 256 MB, 2 s windows and batches of 25,000 that are retried after 1 s:
 
-1. **Restart the grace after any trouble.** Simple. With a 5 s grace and a 3 s failover just before the close, it
-   costs 7 s of lag on paper.
-2. **Count only up-time against the grace.** The same case costs the failover, plus whatever a client needs to retry.
+| Case | Late links, 0.2.0 | Why |
+|---|---|---|
+| 1 million links a second for 20 s | 1.0 million of 20 | A node that was full of input for open windows did not report its refusals. |
+| 300,000 a second for 60 s, all nodes down for 20 s of them | 4.95 million of 18 | The same, with a larger queue. |
+| One broken link between two of five workers, in simulation | 8 or 9 batches of 300 | The cut node was excluded but kept its batches for 6 s, and only members were heard. |
 
-The second is built, with three additions that each close a hole found by thinking it through:
+Leaving out those refusals was on purpose. Push-back stopped the grace of all windows, and a node that is full gets room
+only when one closes. Reporting them and changing nothing else gave 16.6 million late links, probably because nothing closed until the bound of 60 s,
+and then everything did.
 
-- After an outage nothing closes for 2 s, because clients were told to wait 1 s. With a short grace they would otherwise
-  be late through no fault of theirs.
-- A window then stays open while links for it still arrive. A producer with two minutes queued needs longer than any grace.
-- Every member is asked once more just before the close. A node that died half a second ago has not been noticed, and
-  requests are stuck on it.
+## The rule
 
-## A deadlock to avoid
+**A due window stays open while a batch that the cluster has delayed may still bring it links.**
 
-Push-back counts as an outage. If a node is full of input for windows that are still open, refusing more would keep them
-open, and so keep it full. That kind of refusal therefore does not count, and the next window to close gets twice the
-room, so that later windows cannot crowd out its stragglers. Any hold ends after 60 s of working ingest.
+What the old rules lacked was the window. A refusal of a batch for window 12 is no reason to keep window 9 open, and closing 9 is
+what makes room for 12. So each node reports the first window that its waiting and refused batches need. The owner of a key
+sees the retry, whichever node it comes through, and releases the window a second later, which is the sender's time for its next batch.
 
-## A wrong guess: any link means "still streaming"
+Only where nobody could see is anything assumed: while ingest is down, and in a silent node. The 2 s that followed every
+outage are gone. They now run from a node's last sign of life, beside the failover and not after it, and after an outage only if a
+node came back during it. In simulation, a worker killed 1 s before a close cost 3.0 s of lag for 2.0 s without ingest. Now, with
+quicker detection too, it costs 1.30 s for 1.28 s.
 
-The first rule held a window for as long as any link had come for it in the last second. The outside checker sends 1% of its
+| Option | Against it |
+|---|---|
+| Push-back stops the grace of every window | The deadlock above. |
+| Close one window at a time, 3 s apart | It passed the first case, but with windows under 3 s the cluster never catches up while links keep coming. Not built. |
+| Give each window its whole grace again after its last refusal | On paper a node's room is then used once in 6 s, about 12 MB a second on these nodes, against 7 that arrive. Not built. |
+| Hold for a fixed time after each refusal, without keys | A batch that is refused before it is read has no window, and its earlier refusal is forgotten. Not built. |
+| Remember refusals by key, with their windows | Chosen. |
+
+## Room must go to the earliest window
+
+The rule alone is not enough. Room that comes free goes to whichever retry is first, so every window has some batch refused
+and only the next to close, which has room of its own, ever completes. That is one window for each round of retries,
+while new ones keep coming. So a batch is admitted only if there is also room for the refused batches of earlier windows. With that
+taken out, 3 of the 12 simulated runs of the first two cases had not drained a minute after the last batch was made.
+
+A window that does not fit in a node by itself gains nothing by waiting. Its refused batches hold only the next window, and are late.
+
+## Batches that nobody has read
+
+The HTTP server refuses a batch before reading it when its own memory is in use: 129 to 303 times in each real run of the second case. It knows the
+key, and tells the key's owner, which knows the window if it has refused the batch before. Otherwise the batch may be for any window.
+
+| Option | With 30% of all tries refused unread, in simulation |
+|---|---|
+| Ignore them | 2 of 6 runs had late batches. |
+| Close nothing while there is one | There always is one, so windows wait for the bound. The first tests missed this, since they asked only for no late link. |
+| Wait for those refused before the window was otherwise ready | Chosen. No late batch in 100 seeds of each case. |
+
+## Stragglers
+
+An early rule held a window for as long as any link had come for it in the last second. The outside checker sends 1% of its
 links late on purpose. Each was let into the held window and renewed the hold, so with no fault at all the lag stood at 7 to
-22 s, 45 s after the start. A queue that is draining takes a large share of what arrives, and stragglers take a small one.
-So a window is now held only while it and its predecessors get over 5% of the last second's links, over the whole cluster.
+22 s. A queue that is draining takes a large share of what arrives, and stragglers take a small one. So a queue is assumed only
+after a delay, and while a window and its predecessors get over 5% of the last second's links. For the same reason a call in
+progress holds only windows that were not due when it began, until it has taken half a second.
 
 ## A wrong guess: a stuck request costs one time-out
 
-While a node was silent, a short grace was raised to 5 s, which covers one time-out and a retry. The simulated run with a
-1 s grace passed on its one seed. On 10 seeds of each of its 12 cases, 3 runs of 120 failed, all alike: a node was paused
-0.4 to 2.6 s before the record's window ended, the client picked nodes at random and met that node two or three times, and
-the window closed while the node was still paused and still held the request. A client behind a load balancer does the same.
+A silent node was first allowed 5 s, which covers one time-out and a retry. On 10 seeds of each of 12 cases, 3 runs of 120
+failed, all alike: a node was paused 0.4 to 2.6 s before the record's window ended, the client picked nodes at random and met that
+node two or three times. A client behind a load balancer does the same.
 
 | Option | Against it |
 |---|---|
 | Count a silent node's whole silence as an outage | A node that never returns would add the bound to every window near it, on top of the grace. |
-| Raise the least grace to 10 s | It costs 5 s of lag in every window for a minute after a death, at the default grace. |
-| Tell a dead process, which holds nothing, from a paused one | A machine without power looks paused, so the rule is needed anyway. |
-| Hold only windows that end after the node's last sign of life, until it is back, and at most 10 s from that sign | Chosen. At the default grace it adds nothing beyond 5 s of lag, and only if the node fails in a window's last 5 s. |
+| Allow 10 s for every request | It costs 5 s of lag in every window for a minute after a death, at the default grace. |
+| Tell a dead process, which holds nothing, from a paused one | A machine without power looks paused, so the rule is needed anyway. It would still shorten the wait after a crash. |
+| Hold only windows that end after the node's last sign of life, until it is back, and at most 10 s from that sign | Chosen. At the default grace it adds at most 5 s of lag, and only if the node fails in a window's last 5 s. |
 
-A new coordinator has never heard its silent predecessor, so it counts from the predecessor's last write. With this rule 200
-seeds of the hardest case pass. No bound can cover a client that keeps calling a node that stays silent.
+A link that is first sent during the grace, into a node that has just fallen silent, gets only the rest of its grace. Waiting for
+its time-out would cost every such failure 5 s. A new coordinator has never heard its silent predecessor, so it counts from the
+predecessor's last write.
+
+## Refusing promptly
+
+A node waited 6 s for an owner, to ride out a failover, and its clients gave up after 3. Refusing sooner in every case would turn
+each failover into refusals, and each refusal holds its window for 2 s. So a node refuses early only when the owner has not answered
+it for 2.4 s although the coordinator still hears that owner, and from then on at once.
+
+## Measured
+
+Three local nodes of 256 MB on a shared machine with a load average of 30 to 44, so the times are only rough.
+
+| Case | Runs | Late | Worst lag | 0.2.0 |
+|---|---|---|---|---|
+| 1 million a second for 20 s | 2 | 0 | 3.3 and 3.9 s | 1.0 million late, 14.5 s |
+| 300,000 a second, 20 s down | 4 | 0 | 27 to 29 s, and none by the run's end | 4.95 million late, 31 s. In another run a node stopped answering, for a cause that was not recorded. |
