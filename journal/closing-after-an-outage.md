@@ -83,6 +83,14 @@ A link that is first sent during the grace, into a node that has just fallen sil
 its time-out would cost every such failure 5 s. A new coordinator has never heard its silent predecessor, so it counts from the
 predecessor's last write.
 
+## A wrong guess: a silent node holds only fresh links
+
+The first version of this rule took a batch in a silent node to be as old as the moment it was sent. Every simulated case passed. The
+outside checker, with a grace of 1 s, then killed all nodes and paused one as they came back, and 6,206 links were late. They had waited 10 s in
+the client's queue, and went into the paused node when ingest returned. The old rules had covered that by accident, with a least
+grace of 5 s that counted only time in which ingest was up. Now a silent node is taken to get its share of whatever queue clients are sending:
+one from the start of an outage, or one that shows in what arrives. A single failure pays nothing, since its queue is no older than its silence.
+
 ## Refusing promptly
 
 A node waited 6 s for an owner, to ride out a failover, and its clients gave up after 3. Refusing sooner in every case would turn

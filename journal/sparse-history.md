@@ -30,6 +30,6 @@ the end were compared with a union-find's.
 | Input | Counted while waiting | Result |
 |---|---|---|
 | One request over 699,050 windows | 22 MB | Acknowledged in 1.1 s. Exact, after 21 minutes. |
-| `ingest` of a million rows | 62 MB | Exact, after about half an hour. Half way, each node had 54 MB of live heap. |
+| `ingest` of a million rows | 62 MB | Exact, after 29 minutes. Half way, each node had 54 MB of live heap. |
 
 The time goes to the barriers of each window's loop, at 500 to 600 windows a second.

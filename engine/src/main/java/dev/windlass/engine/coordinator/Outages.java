@@ -23,6 +23,11 @@ final class Outages {
         }
     }
 
+    /** Returns when the last outage began. */
+    long lastFrom() {
+        return oldestFirst.getLast().from();
+    }
+
     /** Returns the latest moment since which ingest has been up for {@code upMillis} in all. */
     long upSince(long now, long upMillis) {
         long moment = now - upMillis;

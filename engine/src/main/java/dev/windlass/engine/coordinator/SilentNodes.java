@@ -1,6 +1,8 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.protocol.Retries;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -20,6 +22,12 @@ final class SilentNodes {
 
     private final Map<Integer, Silence> silences = new TreeMap<>();
 
+    /** The sightings of the last time-out's length. Both their fields ascend, so the first is of the oldest queue. */
+    private final Deque<Queue> queues = new ArrayDeque<>();
+
+    /** At {@code seenAt}, clients were sending records that they had kept since that earlier time. */
+    private record Queue(long seenAt, long since) {}
+
     /** {@code inOutage} says that ingest was down at its end, so that going to another node was of no use. */
     private record Silence(long from, long to, boolean inOutage) {
         long outstandingSince(long now) {
@@ -31,7 +39,11 @@ final class SilentNodes {
             if (age < UNNOTICED_MILLIS) {
                 return from;
             }
-            return age < AVOIDED_AFTER_MILLIS ? now - Retries.AFTER_SILENCE_MILLIS : now;
+            return isCalled(now) ? now - Retries.AFTER_SILENCE_MILLIS : now;
+        }
+
+        boolean isCalled(long now) {
+            return now - from < AVOIDED_AFTER_MILLIS;
         }
     }
 
@@ -40,11 +52,21 @@ final class SilentNodes {
         silences.put(node, new Silence(silentSince, now, inOutage));
     }
 
+    /** Notes that clients are sending records that have waited since a time. A silent node gets its share of those too. */
+    void noteQueue(long since, long now) {
+        while (!queues.isEmpty() && queues.getLast().since() >= since) {
+            queues.removeLast();
+        }
+        queues.add(new Queue(now, since));
+    }
+
     /** Returns the time of the oldest record that may be outstanding, or {@code now}. */
     long outstandingSince(long now) {
         silences.values().removeIf(silence -> now - silence.to() >= Retries.AFTER_REFUSAL_MILLIS);
+        boolean called = silences.values().stream().anyMatch(silence -> silence.isCalled(now));
+        queues.removeIf(queue -> now - queue.seenAt() >= Retries.AFTER_SILENCE_MILLIS);
         return silences.values().stream()
                 .mapToLong(silence -> silence.outstandingSince(now))
-                .reduce(now, Math::min);
+                .reduce(called && !queues.isEmpty() ? queues.getFirst().since() : now, Math::min);
     }
 }

@@ -155,6 +155,7 @@ final class WallCloser {
                 && roster.all(plan, report -> report.input().accepting());
         if (!up) {
             outages.add(lastSignOfLife, now);
+            silentNodes.noteQueue(outages.lastFrom(), now);
         }
         IntStream silent =
                 roster.nodes().filter(node -> roster.isDown(node) || now - roster.heardAt(node) > SILENCE_MILLIS);
@@ -179,7 +180,11 @@ final class WallCloser {
         long first = reports.stream()
                 .mapToLong(report -> report.input().delayed().firstWindow())
                 .reduce(settings.windowOf(clusterTime - (now - unseenSince)), Math::min);
-        return catchingUp ? Math.min(first, firstQueued(reports)) : first;
+        long queued = catchingUp ? firstQueued(reports) : Long.MAX_VALUE;
+        if (queued < settings.windowOf(clusterTime - settings.grace().toMillis())) {
+            silentNodes.noteQueue(now - (clusterTime - settings.startOf(queued)), now);
+        }
+        return Math.min(first, queued);
     }
 
     /** Returns the first window that, with those before it, gets more than a trickle of what is arriving. */

@@ -34,6 +34,15 @@ class SilentNodesTest {
         assertThat(whileSilentAt(SINCE + 2_500)).isEqualTo(SINCE);
     }
 
+    @Test
+    void aQueueThatIsSentDuringASilenceIsAwaitedForOneTimeOut() {
+        whileSilentAt(SINCE + 3_000);
+        nodes.noteQueue(SINCE - 20_000, SINCE + 3_000);
+
+        assertThat(whileSilentAt(SINCE + 7_999)).isEqualTo(SINCE - 20_000);
+        assertThat(whileSilentAt(SINCE + 8_000)).isEqualTo(SINCE);
+    }
+
     private long whileSilentAt(long now) {
         nodes.note(1, SINCE, now, false);
         return nodes.outstandingSince(now);

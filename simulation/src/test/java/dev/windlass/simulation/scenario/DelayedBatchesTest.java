@@ -77,6 +77,21 @@ class DelayedBatchesTest {
         });
     }
 
+    /** What is sent to the paused node is much older than its silence, since it has waited out the outage. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aQueueFromAnOutageThatRunsIntoAPausedNodeIsNotLate(int seed) {
+        Scenario s = onWallClock(seed);
+        s.run(() -> {
+            s.world.after(2_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 15_000)));
+            s.world.after(17_500_000, () -> s.cluster.process(2).pause());
+            s.world.after(35_000_000, () -> s.cluster.process(2).resume());
+            produce(s, 100, 40_000);
+
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void aNodeThatIsCutFromAnOwnerRefusesBeforeItsClientGivesUp(int seed) {
@@ -117,7 +132,8 @@ class DelayedBatchesTest {
             s.world.sleep(39_000);
 
             assertThat(s.clients.status().firstOpenWindow())
-                    .isGreaterThan(s.cluster.settings().windowOf(s.clients.watermark().now() - 20_000));
+                    .isGreaterThan(
+                            s.cluster.settings().windowOf(s.clients.watermark().now() - 20_000));
             producer.join();
             assertNoneIsLateAndWindowsCatchUp(s);
         });
