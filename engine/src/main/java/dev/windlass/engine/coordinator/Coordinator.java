@@ -292,7 +292,7 @@ final class Coordinator {
             committedAt = fibers.now();
             planner.noteCommitted();
         }
-        if (after.history().recent().size() > Batch.MAX_WINDOWS) {
+        if (HistoryPages.hasFullPage(after.history())) {
             write(withTidyHistory(after));
         }
         hasNews = true;

@@ -26,6 +26,10 @@ final class HistoryPages {
         this.metadata = metadata;
     }
 
+    static boolean hasFullPage(History history) {
+        return history.recent().size() > PAGE_COMMITS;
+    }
+
     /**
      * Writes the pages that are full and deletes those that have expired, and returns the history that results. A page
      * holds only what is committed already, so whoever writes it, even a deposed coordinator, writes the same.
