@@ -141,7 +141,7 @@ final class Peers {
                         .thenComparing(node -> node < sparedVoters));
     }
 
-    private boolean isAvoided(int node) {
+    synchronized boolean isAvoided(int node) {
         return avoidedSinceNanos.containsKey(node);
     }
 

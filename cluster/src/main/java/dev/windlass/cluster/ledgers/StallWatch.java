@@ -1,8 +1,10 @@
 package dev.windlass.cluster.ledgers;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -77,15 +79,24 @@ final class StallWatch {
         probes.entrySet()
                 .removeIf(probe ->
                         dropIfSilent(probe.getKey(), now - probe.getValue().tick()));
-        writers.forEach(this::probeIfStalled);
+        Set<Integer> givenUp = new HashSet<>();
+        writers.forEach((writer, last) -> lookAt(writer, last, givenUp));
+        givenUp.forEach(this::drop);
     }
 
-    private void probeIfStalled(Watched writer, Progress last) {
+    private void lookAt(Watched writer, Progress last, Set<Integer> givenUp) {
         long finished = writer.appendsFinished();
         if (finished != last.appendsFinished() || finished == writer.appendsStarted()) {
             writers.replace(writer, new Progress(finished, now));
-        } else if (now - last.tick() >= PROBE_AFTER_TICKS) {
-            writer.nodes().forEach(node -> probes.computeIfAbsent(node, _ -> new Probe(sendProbe.apply(node), now)));
+            return;
+        }
+        for (int node : writer.nodes()) {
+            if (peers.isAvoided(node) && peers.canSpare(node)) {
+                // The coordinator has waited for it already, and a window may be waiting for this append.
+                givenUp.add(node);
+            } else if (now - last.tick() >= PROBE_AFTER_TICKS) {
+                probes.computeIfAbsent(node, _ -> new Probe(sendProbe.apply(node), now));
+            }
         }
     }
 
@@ -100,8 +111,12 @@ final class StallWatch {
         if (healthy) {
             droppedAtTick.put(node, now);
         }
+        drop(node);
+        return true;
+    }
+
+    private void drop(int node) {
         peers.failed(node);
         disconnect.accept(node);
-        return true;
     }
 }

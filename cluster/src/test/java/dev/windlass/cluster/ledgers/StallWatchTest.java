@@ -42,9 +42,22 @@ class StallWatchTest {
                 .hasSize(2);
     }
 
+    @Test
+    void aBookieThatTheCoordinatorHasGivenUpIsDroppedWithoutAProbeIfAnotherCanTakeItsPlace() {
+        assertThat(droppedAfter(2, 5, STALLED, Set.of(1), Set.of(1))).containsExactly(1);
+        assertThat(droppedAfter(5 * TICKS_PER_SECOND, 3, STALLED, Set.of(1), Set.of(1)))
+                .isEmpty();
+    }
+
     private static Set<Integer> droppedAfter(int ticks, int nodes, Writer writer, Set<Integer> silent) {
+        return droppedAfter(ticks, nodes, writer, silent, Set.of());
+    }
+
+    private static Set<Integer> droppedAfter(
+            int ticks, int nodes, Writer writer, Set<Integer> silent, Set<Integer> avoided) {
         Peers peers =
                 new Peers(NodeConfig.onLoopback(0, nodes, 1_000, Path.of("unused")), Duration.ofMinutes(1), () -> 0);
+        peers.avoid(avoided);
         Set<Integer> dropped = new TreeSet<>();
         StallWatch watch = new StallWatch(
                 peers,
