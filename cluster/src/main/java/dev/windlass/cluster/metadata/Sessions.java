@@ -2,6 +2,7 @@ package dev.windlass.cluster.metadata;
 
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.engine.health.Backoff;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds a working session whenever a request needs one. It tries the voters in turn without waiting for an earlier try
  * to fail, so a paused voter costs one step and not a time-out. All its state belongs to one thread.
+ *
+ * <p>A voter returns to its own server as soon as that works again. It may be the coordinator, whose lease would otherwise
+ * run out when the other voter falls silent.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks and timers only hand tasks to that thread.
 final class Sessions implements AutoCloseable {
@@ -35,6 +39,9 @@ final class Sessions implements AutoCloseable {
     /** How long a retired session stays open for the answers that it still owes. */
     private static final Duration LINGER = Duration.ofSeconds(1);
 
+    private static final long FIRST_HOMING_MILLIS = 250;
+    private static final long MAX_HOMING_MILLIS = 16_000;
+
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("metadata").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final NodeConfig config;
@@ -45,6 +52,11 @@ final class Sessions implements AutoCloseable {
     /** Replaces {@link #STEP} once every voter has been tried. */
     private final Duration slowStep;
 
+    private final Backoff homing = new Backoff(
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            FIRST_HOMING_MILLIS,
+            MAX_HOMING_MILLIS,
+            MAX_HOMING_MILLIS);
     private final Set<Session> unclosed = new HashSet<>();
     private final Map<Integer, Session> openingByVoter = new HashMap<>();
     private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -137,15 +149,35 @@ final class Sessions implements AutoCloseable {
 
     private void onOpened(Session session, boolean accepted) {
         openingByVoter.remove(session.voter());
-        if (!accepted || usableSession() != null) {
+        Session other = usableSession();
+        boolean isOwn = config.isVoter() && session.voter() == home;
+        if (!accepted || (other != null && !isOwn)) {
             discard(session);
             return;
+        }
+        if (other != null) {
+            other.retire();
+        }
+        if (config.isVoter() && !isOwn) {
+            tryHomeWhileUsing(session);
         }
         current = session;
         tries = 0;
         nextVoter = home;
         session.retired().thenRun(() -> after(LINGER, () -> discard(session)));
         serveWaiters();
+    }
+
+    private void tryHomeWhileUsing(Session away) {
+        after(Duration.ofMillis(homing.fail()), () -> {
+            List<NodeAddress> voters = config.voters();
+            if (!away.retired().isDone() && home < voters.size()) {
+                if (!openingByVoter.containsKey(home)) {
+                    open(home, voters.get(home));
+                }
+                tryHomeWhileUsing(away);
+            }
+        });
     }
 
     private void discard(Session session) {

@@ -8,7 +8,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 final class ZooKeeperSettings {
     private static final int TICK_MILLIS = 250;
     /** How long a leader may be silent before its followers elect another. */
-    private static final Duration SILENCE = Duration.ofMillis(1_500);
+    private static final Duration SILENCE = Duration.ofMillis(1_250);
     /** How long a new leader and its followers may take to exchange and save the state. */
     private static final Duration JOIN = Duration.ofSeconds(5);
     /** A large state is given longer, or no election could ever end. This is a tenth of one core's pace. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -93,6 +94,27 @@ class VoterFaultTest {
             voters.awaitServing(voters.all());
             awaitProgress();
         }
+    }
+
+    @Test
+    void aVotersClientReturnsToItsOwnServer() throws Exception {
+        try (Voters voters = new Voters(root, 3);
+                Sessions sessions = new Sessions(voters.config(0), new Strain(1))) {
+            voters.startProcesses(voters.all());
+            voters.awaitServing(voters.all());
+            voters.stop(0);
+            assertThat(voterOf(sessions)).isNotZero();
+
+            voters.startProcesses(0);
+
+            Voters.await("a session with voter 0", () -> voterOf(sessions) == 0);
+        }
+    }
+
+    private static int voterOf(Sessions sessions) throws Exception {
+        CompletableFuture<Integer> voter = new CompletableFuture<>();
+        sessions.acquire(voter, session -> voter.complete(session.voter()));
+        return voter.get();
     }
 
     private void startUnderLoad(Voters voters) throws Exception {

@@ -103,7 +103,7 @@ final class Blame {
         return switch (lack) {
             case DISK -> rounds;
             // A ping is late for the same reasons as an answer to the coordinator, and has had only the shortest time.
-            case PEER -> rounds + 2L * (roster.patience().rounds() - Patience.STEADY_ROUNDS);
+            case PEER -> rounds + roster.patience().rounds() - Patience.STEADY_ROUNDS;
             case STORAGE -> rounds * roster.patience().factor();
             case CPU -> rounds * (ownsPartitions ? 1 : IDLE_MEMBER_FACTOR);
         };

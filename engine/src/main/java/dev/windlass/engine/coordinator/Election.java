@@ -44,7 +44,7 @@ public final class Election {
     /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
     private static final long STAGGER_MILLIS = 100;
 
-    /** After an outage of the metadata store, the coordinator gets this long to write again. */
+    /** After an outage of the metadata store, a coordinator that shows a pulse gets this long to write again. */
     private static final long REWRITE_MILLIS = 1_000;
 
     private static final long SHORT_TERM_MILLIS = 6_000;
@@ -58,6 +58,8 @@ public final class Election {
     /** Waits longer from the third short term on, since coordinators are then deposed too soon to learn of starvation. */
     private final Backoff turnover;
 
+    private final Timeout sincePulse;
+    private int holder = -1;
     private long term;
     private boolean hasServed;
 
@@ -74,6 +76,7 @@ public final class Election {
         this.fibers = node.fibers();
         this.shape = Shape.of(node.settings(), node.catalog().job());
         this.crashed = new Signal(fibers);
+        this.sincePulse = new Timeout(fibers::now);
         this.turnover =
                 new Backoff(fibers::now, TAKEOVER_MILLIS / 4, Patience.MAX_FACTOR * TAKEOVER_MILLIS, SHORT_TERM_MILLIS);
     }
@@ -84,7 +87,7 @@ public final class Election {
         FrontDesk.open(node, election::current);
         RestoreDesk.open(node, election::current);
         node.rpc().serveNotices(Report.class, (sender, report) -> election.inOffice(it -> it.hear(sender, report)));
-        node.rpc().onPulse(sender -> election.inOffice(it -> it.notePulse(sender)));
+        node.rpc().onPulse(election::notePulse);
         node.rpc().onCrash(election::noteCrash);
         if (node.id() < node.lineup().voters()) {
             node.fibers().spawn(election::run);
@@ -101,6 +104,13 @@ public final class Election {
 
     private void inOffice(Consumer<Coordinator> action) {
         Optional.ofNullable(coordinator).ifPresent(action);
+    }
+
+    private void notePulse(int other) {
+        inOffice(it -> it.notePulse(other));
+        if (other == holder) {
+            sincePulse.restart();
+        }
     }
 
     private void noteCrash(int other) {
@@ -184,8 +194,13 @@ public final class Election {
                     unchanged.restart();
                 }
                 // A gap means that the store was out, or that this voter was paused and may have been its leader.
-                storeUp.runWhile(sinceLook.isWithin(WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2));
+                if (!storeUp.isRunning() || sinceLook.hasReached(WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2)) {
+                    storeUp.restart();
+                }
                 sinceLook.restart();
+                if (holder >= 0 && unchanged.hasReached(Coordinator.LEASE_MILLIS / 2)) {
+                    node.rpc().ping(holder);
+                }
                 long waitMillis = millisUntilVacant(cell, unchanged, storeUp);
                 if (waitMillis <= 0) {
                     long leaseMillis = version == Metadata.ABSENT ? 0 : OTHERS_LEASE_MILLIS;
@@ -208,11 +223,11 @@ public final class Election {
             turnover.fail();
         }
         term = cell.value().term();
+        holder = cell.value().coordinator();
         return cell;
     }
 
     private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp) {
-        int holder = cell.value().coordinator();
         long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
         Timeout sinceCrash = crashes.get(holder);
         if (cell.value().term() == crashedTerm && sinceCrash != null && sinceCrash.isWithin(2 * TAKEOVER_MILLIS)) {
@@ -226,8 +241,9 @@ public final class Election {
             return 2 * staggerMillis - unchanged.elapsed();
         }
         long overdueMillis = unchanged.elapsed() - TAKEOVER_MILLIS * patience() - staggerMillis;
+        long allowedMillis = sincePulse.isWithin(REWRITE_MILLIS) ? REWRITE_MILLIS : WATCH_MILLIS;
         // A store that keeps failing must not keep a dead coordinator in office.
-        long rewriteMillis = Math.min(REWRITE_MILLIS - storeUp.elapsed(), 3 * TAKEOVER_MILLIS - overdueMillis);
+        long rewriteMillis = Math.min(allowedMillis - storeUp.elapsed(), 3 * TAKEOVER_MILLIS - overdueMillis);
         return Math.max(-overdueMillis, rewriteMillis);
     }
 }
