@@ -35,7 +35,8 @@ public final class ClusterPlatform implements AutoCloseable {
         void against(Metadata metadata) throws InterruptedException;
     }
 
-    private ClusterPlatform(NodeConfig config, EntryCheck check) throws IOException, InterruptedException {
+    private ClusterPlatform(NodeConfig config, long pageBytes, EntryCheck check)
+            throws IOException, InterruptedException {
         config.tls().ifPresent(ZooKeeperTls::applyToProcess);
         KnownNodes known = config.known();
         try {
@@ -55,8 +56,7 @@ public final class ClusterPlatform implements AutoCloseable {
             known.awaitListed();
             BookKeeperLedgers ledgers = own(BookKeeperLedgers.start(config));
             ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
-            PagePool pages = new PagePool(
-                    PagePool.DEFAULT_PAGE_BYTES, Runtime.getRuntime().maxMemory(), HugePages.orPlain());
+            PagePool pages = new PagePool(PagePool.DEFAULT_PAGE_BYTES, pageBytes, HugePages.orPlain());
             LocalDisk disk = new LocalDisk(config.dataDir().resolve("copies"), ledgers.clusterName());
             this.platform = new Platform(scheduler, network, ledgers, metadata, scratch, pages, disk, known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -68,10 +68,12 @@ public final class ClusterPlatform implements AutoCloseable {
     /**
      * Blocks until the voters have a quorum, this node is in the list and its bookie is up. It logs what it waits for.
      *
+     * @param pageBytes what the node may spend on pages of state
      * @throws IOException with a message for the operator, such as that the data directory belongs to another node
      */
-    public static ClusterPlatform start(NodeConfig config, EntryCheck check) throws IOException, InterruptedException {
-        return new ClusterPlatform(config, check);
+    public static ClusterPlatform start(NodeConfig config, long pageBytes, EntryCheck check)
+            throws IOException, InterruptedException {
+        return new ClusterPlatform(config, pageBytes, check);
     }
 
     public Platform platform() {

@@ -22,10 +22,15 @@ final class HugePages implements SegmentAllocator {
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final int MADV_HUGEPAGE = 14;
 
+    /** Only addresses, until they are touched. Malloc's header before each reservation may cost a whole huge page. */
+    private static final long RESERVATION_BYTES = 256 << 20;
+
     private final MethodHandle alignedAlloc =
             function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
     private final MethodHandle madvise =
             function("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+
+    private MemorySegment untouched = MemorySegment.NULL;
 
     private HugePages() {}
 
@@ -38,6 +43,19 @@ final class HugePages implements SegmentAllocator {
         if (bytes % HUGE_PAGE_BYTES != 0) {
             return Arena.global().allocate(bytes, alignment);
         }
+        return slice(bytes).fill((byte) 0);
+    }
+
+    private synchronized MemorySegment slice(long bytes) {
+        if (untouched.byteSize() < bytes) {
+            untouched = reserve(Math.max(bytes, RESERVATION_BYTES));
+        }
+        MemorySegment slice = untouched.asSlice(0, bytes);
+        untouched = untouched.asSlice(bytes);
+        return slice;
+    }
+
+    private MemorySegment reserve(long bytes) {
         MemorySegment memory;
         try {
             memory = (MemorySegment) alignedAlloc.invokeExact(HUGE_PAGE_BYTES, bytes);
@@ -49,7 +67,7 @@ final class HugePages implements SegmentAllocator {
         if (memory.equals(MemorySegment.NULL)) {
             throw new OutOfMemoryError("The system has no more memory for pages");
         }
-        return memory.reinterpret(bytes).fill((byte) 0);
+        return memory.reinterpret(bytes);
     }
 
     private static MethodHandle function(String name, FunctionDescriptor signature) {

@@ -26,7 +26,7 @@ class ClusterPlatformTest {
     void aNodeResumesWithWhatItHadConfirmed() throws Exception {
         NodeConfig config = NodeConfig.onLoopback(0, 1, FreePorts.forNodes(1), directory.resolve("absent/node"));
         long ledgerId;
-        try (ClusterPlatform node = ClusterPlatform.start(config, _ -> {})) {
+        try (ClusterPlatform node = ClusterPlatform.start(config, 1 << 20, _ -> {})) {
             Ledgers.Writer writer = node.platform().ledgers().create("owner").get();
             writer.append(VALUE).get();
             ledgerId = writer.id();
@@ -36,7 +36,7 @@ class ClusterPlatformTest {
                             .get())
                     .isTrue();
         }
-        try (ClusterPlatform node = ClusterPlatform.start(config, _ -> {})) {
+        try (ClusterPlatform node = ClusterPlatform.start(config, 1 << 20, _ -> {})) {
             assertThat(node.platform()
                             .metadata()
                             .read("key")
@@ -56,7 +56,7 @@ class ClusterPlatformTest {
         int number = config.self().port(port);
         try (var _ = new ServerSocket(number, 1, InetAddress.getLoopbackAddress())) {
             assertThatIOException()
-                    .isThrownBy(() -> ClusterPlatform.start(config, _ -> {}))
+                    .isThrownBy(() -> ClusterPlatform.start(config, 1 << 20, _ -> {}))
                     .withMessageContaining("cannot listen on 127.0.0.1, port " + number);
         }
     }

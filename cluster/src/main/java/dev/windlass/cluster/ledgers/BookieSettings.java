@@ -31,6 +31,9 @@ final class BookieSettings {
             filter_policy=rocksdb.BloomFilter:10:false
             """;
 
+    /** For the journal's queue, and again for the write cache. Both lie outside the heap, and follow its size. */
+    private static final int BUFFER_MIB = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 12, 8, 32);
+
     private BookieSettings() {}
 
     /** Also writes the index's options into the store, which must exist. */
@@ -59,7 +62,7 @@ final class BookieSettings {
         settings.setMaxJournalSizeMB(fileMib);
         settings.setMaxBackupJournals(0);
         settings.setProperty("journalPreAllocSizeMB", 2);
-        settings.setJournalMaxMemorySizeMb(32);
+        settings.setJournalMaxMemorySizeMb(BUFFER_MIB);
         settings.setJournalWriteBufferSizeKB(256);
         settings.setJournalRemovePagesFromCache(false);
 
@@ -69,7 +72,7 @@ final class BookieSettings {
         settings.setFlushInterval(2_000);
         settings.setReadBufferBytes(64 << 10);
         settings.setWriteBufferBytes(256 << 10);
-        settings.setProperty("dbStorage_writeCacheMaxSizeMb", 32);
+        settings.setProperty("dbStorage_writeCacheMaxSizeMb", BUFFER_MIB);
         // The operating system caches reads. A cache here would also keep serving a damaged entry after its repair.
         settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 0);
         settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);

@@ -4,6 +4,7 @@ import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.disk.NodeListFile;
 import dev.windlass.server.CommandFailure;
+import dev.windlass.server.node.MemoryOption;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.node.SettingsOptions;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
         name = "cluster",
         description = {
             "Run a cluster on this machine, with one process for each node.",
-            "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values."
+            "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values, apart from --memory."
         },
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required option.
@@ -48,6 +49,9 @@ public final class ClusterCommand implements Callable<Integer> {
     private boolean secure;
 
     @Mixin
+    private MemoryOption memory = new MemoryOption();
+
+    @Mixin
     private SettingsOptions options = new SettingsOptions();
 
     @Override
@@ -68,7 +72,8 @@ public final class ClusterCommand implements Callable<Integer> {
                     directory,
                     settings,
                     firstPort,
-                    secure || Files.exists(directory.credentials().root()));
+                    secure || Files.exists(directory.credentials().root()),
+                    new NodeJvm(memory.bytes()));
             cluster.stopAtExit(() -> {});
             cluster.start();
             System.err.printf(

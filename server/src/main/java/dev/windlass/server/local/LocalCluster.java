@@ -42,6 +42,7 @@ final class LocalCluster {
     private final ClusterDirectory directory;
     private final Settings settings;
     private final boolean secure;
+    private final NodeJvm jvm;
     private final Map<Node, NodeProcess> started = new HashMap<>();
     private final RareLog complaints = new RareLog(LoggerFactory.getLogger(LocalCluster.class));
     private final CompletableFuture<Void> startIsOver = new CompletableFuture<>();
@@ -49,10 +50,11 @@ final class LocalCluster {
     private volatile LocalNodes nodes;
     private volatile boolean stopped;
 
-    LocalCluster(ClusterDirectory directory, Settings settings, int firstPort, boolean secure) {
+    LocalCluster(ClusterDirectory directory, Settings settings, int firstPort, boolean secure, NodeJvm jvm) {
         this.directory = directory;
         this.settings = settings;
         this.secure = secure;
+        this.jvm = jvm;
         NodeList first = CommandFailure.onBadInput(() -> LoopbackPorts.firstList(settings.nodes(), firstPort));
         this.nodes = new LocalNodes(directory, first, first);
     }
@@ -70,6 +72,8 @@ final class LocalCluster {
         killNodes();
         Files.deleteIfExists(directory.listing());
         nodes = nodes.refreshed();
+        var _ = CommandFailure.onBadInput(
+                () -> jvm.checkedBudget(nodes.membersAndNewcomers().size()));
         int firstPort = nodes.first().addressOf(0).basePort();
         Optional<String> busy = LoopbackPorts.findBusy(
                 nodes.members().stream().map(Node::address).toList());
@@ -241,8 +245,8 @@ final class LocalCluster {
     private List<String> command(Node node) {
         String list = NodeAddress.join(nodes.startingList(node), Port.HTTP);
         List<String> command =
-                new ArrayList<>(NodeJvm.command(nodes.membersAndNewcomers().size()));
-        command.addAll(List.of("node", "--id", Integer.toString(node.id()), "--nodes", list));
+                new ArrayList<>(jvm.command(nodes.membersAndNewcomers().size()));
+        command.addAll(List.of("--id", Integer.toString(node.id()), "--nodes", list));
         command.addAll(List.of("--data", directory.data(node.name()).toString()));
         command.addAll(List.of("--log", directory.log(node.name()).toString()));
         command.addAll(List.of("--pid-file", directory.pidFile(node.name()).toString()));

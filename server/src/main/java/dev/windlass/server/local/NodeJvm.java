@@ -1,7 +1,9 @@
 package dev.windlass.server.local;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.windlass.server.Main;
+import dev.windlass.server.node.JvmSizing;
+import dev.windlass.server.node.MemoryBudget;
+import dev.windlass.server.text.Sizes;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -10,16 +12,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The JVM of a node that shares this machine with others. */
 final class NodeJvm {
-    /** The rest is for what the JVMs need beside their heaps, and for the page cache. */
-    private static final double HEAP_SHARE = 0.6;
-
-    private static final long MIN_HEAP_MIB = 256;
-
     /** Room for the passes over a busy window. A heap that shrank below it would be collected far more often. */
-    private static final long WORKING_HEAP_MIB = 1_024;
+    private static final long WORKING_HEAP_BYTES = 1 << 30;
 
     /**
      * G1 grows a heap whenever its pauses seem long, as they do on shared cores, and then lets garbage fill it. These keep
@@ -36,31 +34,44 @@ final class NodeJvm {
 
     private static final Pattern HEAP_FLAG = Pattern.compile("-Xm[sx].*|-XX:.*Heap(Size|FreeRatio)=.*");
 
-    private NodeJvm() {}
+    private final List<String> inherited = ManagementFactory.getRuntimeMXBean().getInputArguments();
+    private final JvmSizing sizing = new JvmSizing(inherited);
+    private final @Nullable Long memoryBytes;
+
+    /** Without {@code memoryBytes}, the nodes share the machine's. */
+    NodeJvm(@Nullable Long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+    }
+
+    /** Returns the budget of each node, or throws an {@link IllegalArgumentException} if that many nodes cannot run here. */
+    MemoryBudget checkedBudget(int localNodes) {
+        MemoryBudget budget = sizing.budget(memoryBytes, shareOf(localNodes));
+        // Heaps that only grow when they must are seldom all full, so they may add up to more than there is.
+        return memoryBytes == null && sizing.setsFirstHeap() ? budget.requireHeapFits(shareOf(localNodes)) : budget;
+    }
 
     /**
-     * Returns a command that runs {@link Main} with this JVM's flags, and with one node's share of the memory and the
+     * Returns the start of a {@code node} command, with this JVM's flags, and with one node's share of the memory and the
      * cores. The JVM sizes its collector and compiler threads from the latter. Flags that set either already win.
      */
-    static List<String> command(int localNodes) {
-        long memoryMib =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    List<String> command(int localNodes) {
+        MemoryBudget budget = sizing.budget(memoryBytes, shareOf(localNodes));
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        List<String> inherited = ManagementFactory.getRuntimeMXBean().getInputArguments();
-        long heapMib = Math.max(MIN_HEAP_MIB, (long) (memoryMib * HEAP_SHARE / localNodes));
-        command.add("-Xmx" + heapMib + "m");
-        // A JVM does not start if its bounds contradict each other, so whoever sets one is left to set them all.
+        int cores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), localNodes);
+        command.addAll(sizing.flags(budget, WORKING_HEAP_BYTES, cores));
         if (inherited.stream().noneMatch(HEAP_FLAG.asMatchPredicate())) {
-            command.add("-Xms" + Math.min(WORKING_HEAP_MIB, heapMib / 4) + "m");
             command.addAll(TIGHT_HEAP);
         }
         command.addAll(LATE_OPTIMISING);
-        command.add(
-                "-XX:ActiveProcessorCount=" + Math.ceilDiv(Runtime.getRuntime().availableProcessors(), localNodes));
         command.addAll(inherited);
         command.addAll(List.of("-cp", classPath(), Main.class.getName()));
+        command.addAll(List.of("node", "--memory", Sizes.format(budget.totalBytes())));
         return command;
+    }
+
+    private static long shareOf(int localNodes) {
+        return MemoryBudget.machineBytes() / localNodes;
     }
 
     /** Absolute, so that the command works from any directory. */

@@ -25,9 +25,9 @@ final class ConfigFile {
             paramLabel = "FILE",
             description = "Reads options from lines such as 'window = 1m'. The command line wins.")
     void read(Path file) {
-        Properties values = new Properties();
-        try (Reader text = Files.newBufferedReader(file)) {
-            values.load(text);
+        Properties values;
+        try {
+            values = load(file);
         } catch (IOException | IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), "Cannot read " + file + ": " + e, e);
         }
@@ -47,5 +47,13 @@ final class ConfigFile {
                     : null;
             return value == null ? null : value.strip();
         });
+    }
+
+    static Properties load(Path file) throws IOException {
+        Properties values = new Properties();
+        try (Reader text = Files.newBufferedReader(file)) {
+            values.load(text);
+        }
+        return values;
     }
 }

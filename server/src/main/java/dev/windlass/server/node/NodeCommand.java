@@ -22,6 +22,7 @@ import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.security.NodeSecurity;
+import dev.windlass.server.text.Sizes;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -74,6 +75,9 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds all that this node stores.")
     private Path data;
+
+    @Mixin
+    private MemoryOption memory = new MemoryOption();
 
     @Option(names = "--bind", paramLabel = "ADDRESS", description = "Where to listen. Default: 127.0.0.1.")
     private String bind = "127.0.0.1";
@@ -129,6 +133,7 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         NodeConfig plain = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
         Settings settings = CommandFailure.onBadInput(() -> options.forNewCluster(nodes.size()));
+        MemoryBudget budget = CommandFailure.onBadInput(memory::forThisProcess);
         requireSafeAddress(plain);
         Optional<NodeSecurity> security = credentials == null
                 ? Optional.empty()
@@ -140,13 +145,13 @@ public final class NodeCommand implements Callable<Integer> {
                 Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
                 System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
             }
-            start(config, settings, security);
+            start(config, settings, budget, security);
             new CountDownLatch(1).await();
         }
         return 0;
     }
 
-    private void start(NodeConfig config, Settings settings, Optional<NodeSecurity> security)
+    private void start(NodeConfig config, Settings settings, MemoryBudget budget, Optional<NodeSecurity> security)
             throws IOException, InterruptedException {
         VirtualThreadSchedulerMXBean carriers = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
         carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
@@ -154,7 +159,14 @@ public final class NodeCommand implements Callable<Integer> {
         JobPlan plan = settings.job().load();
         Backend backend = new Backend(config, settings.forEngine(), settings.job(), plan);
         serveHttp(config, backend, security);
-        ClusterPlatform cluster = ClusterPlatform.start(config, metadata -> agree(config, settings, metadata));
+        LoggerFactory.getLogger(NodeCommand.class)
+                .info(
+                        "Of its {} of memory, {} are for state and {} for the heap",
+                        Sizes.format(budget.totalBytes()),
+                        Sizes.format(budget.pageBytes()),
+                        Sizes.format(budget.heapBytes()));
+        ClusterPlatform cluster =
+                ClusterPlatform.start(config, budget.pageBytes(), metadata -> agree(config, settings, metadata));
         Platform platform = cluster.platform();
         EngineSettings engineSettings =
                 agree(config, settings, platform.metadata()).forEngine();

@@ -1,0 +1,95 @@
+package dev.windlass.server.node;
+
+import dev.windlass.server.text.Sizes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sizes a JVM for a {@link MemoryBudget}, which must be done before it starts.
+ *
+ * @param ownFlags the operator's JVM flags, which win
+ */
+public record JvmSizing(List<String> ownFlags) {
+    private static final Pattern MAX_HEAP = Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(.*)");
+    private static final Pattern FIRST_HEAP = Pattern.compile("(?:-Xms|-XX:(?:Initial|Min)HeapSize=)(.*)");
+
+    /**
+     * Prints the flags for the launcher's {@code node} command, whose arguments these are. It prints none for arguments
+     * that are wrong, which the node then reports. It does without the parser of commands, which takes ten times as long.
+     */
+    public static void main(String[] arguments) {
+        JvmSizing sizing = new JvmSizing(List.of(
+                System.getenv().getOrDefault("WINDLASS_JAVA_OPTS", "").strip().split("\\s+", -1)));
+        try {
+            Long total = memoryOption(List.of(arguments)).map(Sizes::parse).orElse(null);
+            MemoryBudget budget = sizing.budget(total, MemoryBudget.machineBytes());
+            int cores = Runtime.getRuntime().availableProcessors();
+            System.out.println(String.join(" ", sizing.flags(budget, budget.heapBytes(), cores)));
+        } catch (IOException | IllegalArgumentException _) {
+            System.out.println();
+        }
+    }
+
+    /** Returns the budget for a {@code --memory}, or else for the memory that is available to one node. */
+    public MemoryBudget budget(@Nullable Long totalBytes, long availableBytes) {
+        long usualHeap =
+                MemoryBudget.usualHeap(totalBytes != null ? totalBytes : MemoryBudget.usualTotal(availableBytes));
+        long heap = own(MAX_HEAP).orElse(Math.max(usualHeap, own(FIRST_HEAP).orElse(0L)));
+        return totalBytes != null ? new MemoryBudget(totalBytes, heap) : MemoryBudget.byDefault(availableBytes, heap);
+    }
+
+    /** Tells whether the operator has said with how much heap a JVM starts. */
+    public boolean setsFirstHeap() {
+        return own(FIRST_HEAP).isPresent();
+    }
+
+    /** Returns the flags that go before the operator's. */
+    public List<String> flags(MemoryBudget budget, long firstHeapBytes, int cores) {
+        List<String> flags = new ArrayList<>();
+        flags.add("-Xmx" + Sizes.format(budget.heapBytes()));
+        // A JVM does not start if its bounds contradict each other, so whoever sets one is left to set them all.
+        if (own(MAX_HEAP).isEmpty() && !setsFirstHeap()) {
+            flags.add("-Xms" + Sizes.format(Math.min(firstHeapBytes, budget.heapBytes())));
+        }
+        flags.add("-XX:ActiveProcessorCount=" + budget.cores(cores));
+        // Otherwise malloc keeps all that the compilers and RocksDB have ever used at once.
+        flags.add("-XX:TrimNativeHeapInterval=2000");
+        // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.
+        flags.add("-Djdk.nio.maxCachedBufferSize=262144");
+        return flags;
+    }
+
+    private Optional<Long> own(Pattern flag) {
+        return ownFlags.reversed().stream()
+                .map(flag::matcher)
+                .filter(Matcher::matches)
+                .findFirst()
+                .map(matcher -> Sizes.parse(matcher.group(1)));
+    }
+
+    private static Optional<String> memoryOption(List<String> arguments) throws IOException {
+        Optional<String> given = option(arguments, "--memory");
+        Optional<String> file = option(arguments, "--config");
+        if (given.isPresent() || file.isEmpty()) {
+            return given;
+        }
+        return Optional.ofNullable(ConfigFile.load(Path.of(file.get())).getProperty("memory"))
+                .map(String::strip);
+    }
+
+    private static Optional<String> option(List<String> arguments, String name) {
+        int index = arguments.indexOf(name);
+        return index >= 0
+                ? arguments.stream().skip(index + 1L).findFirst()
+                : arguments.stream()
+                        .filter(argument -> argument.startsWith(name + "="))
+                        .map(argument -> argument.substring(name.length() + 1))
+                        .findFirst();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.windlass.server.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.windlass.server.text.Sizes;
+import java.lang.management.ManagementFactory;
+
+/**
+ * How one node's memory is divided. The heap holds input and messages, and the pages hold state. The rest is for the JVM's
+ * code, classes, threads and collector, for Netty's and BookKeeper's buffers, and for RocksDB.
+ *
+ * <p>A budget that cannot work is an {@link IllegalArgumentException} that names the step to take.
+ *
+ * @param totalBytes bounds the whole process, apart from the page cache
+ */
+public record MemoryBudget(long totalBytes, long heapBytes) {
+    private static final long MIB = 1 << 20;
+
+    public static final long MIN_BYTES = 384 * MIB;
+
+    /** The rest of a machine is for its system, and for the page cache from which images and ledgers are read. */
+    private static final double USUAL_SHARE = 0.75;
+
+    private static final double LARGEST_SHARE = 0.9;
+    private static final long MIN_PAGE_BYTES = 32 * MIB;
+    private static final long BASE_HEAP_BYTES = 48 * MIB;
+    private static final long MAX_HEAP_BYTES = 8_192 * MIB;
+    private static final int TOTAL_PER_HEAP_BYTE = 6;
+    private static final long BASE_OVERHEAD_BYTES = 200 * MIB;
+    private static final int HEAP_PER_OVERHEAD_BYTE = 8;
+    private static final int TOTAL_PER_OVERHEAD_BYTE = 32;
+
+    /** Each core brings threads with stacks, buffers and malloc arenas, which the overhead must cover. */
+    private static final long TOTAL_PER_CORE = 128 * MIB;
+
+    public MemoryBudget {
+        if (totalBytes < MIN_BYTES) {
+            throw new IllegalArgumentException("A node needs --memory %s or more".formatted(Sizes.format(MIN_BYTES)));
+        }
+        long needed = totalFor(heapBytes, MIN_PAGE_BYTES);
+        if (totalBytes < needed) {
+            throw new IllegalArgumentException(heapLeavesNoRoom(heapBytes, "--memory " + Sizes.format(totalBytes))
+                    + ", or give --memory " + Sizes.format(needed) + " or more.");
+        }
+    }
+
+    /** Returns the size of this machine's memory, or its container's. */
+    public static long machineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    /** Returns the total that a node takes of the memory that is its own, unless it is told otherwise. */
+    public static long usualTotal(long availableBytes) {
+        return Math.max(MIN_BYTES, (long) (availableBytes * USUAL_SHARE) / MIB * MIB);
+    }
+
+    /** Returns the heap that suits a total. */
+    public static long usualHeap(long totalBytes) {
+        return Math.min(MAX_HEAP_BYTES, BASE_HEAP_BYTES + totalBytes / TOTAL_PER_HEAP_BYTE) / MIB * MIB;
+    }
+
+    /**
+     * Returns the budget of a node that was given no total. A heap that its operator has chosen may have been sized to hold
+     * the state, so the pages get at least half as much again.
+     */
+    public static MemoryBudget byDefault(long availableBytes, long heapBytes) {
+        long usual = usualTotal(availableBytes);
+        long pageBytes = Math.max(MIN_PAGE_BYTES, (heapBytes - usualHeap(usual) > 8 * MIB ? heapBytes / 2 : 0));
+        return new MemoryBudget(Math.max(usual, totalFor(heapBytes, pageBytes)), heapBytes);
+    }
+
+    /** Refuses a default budget that has grown, for the sake of its heap, beyond the memory that there is. */
+    public MemoryBudget requireHeapFits(long availableBytes) {
+        if (totalBytes > Math.max(usualTotal(availableBytes), (long) (availableBytes * LARGEST_SHARE))) {
+            throw new IllegalArgumentException(
+                    heapLeavesNoRoom(heapBytes, "the " + Sizes.format(availableBytes) + " that a node has here") + ".");
+        }
+        return this;
+    }
+
+    public long pageBytes() {
+        return totalBytes
+                - totalBytes / TOTAL_PER_OVERHEAD_BYTE
+                - heapBytes
+                - heapBytes / HEAP_PER_OVERHEAD_BYTE
+                - BASE_OVERHEAD_BYTES;
+    }
+
+    /** Returns how many of the cores the node can afford to use. */
+    public int cores(int available) {
+        return Math.clamp(totalBytes / TOTAL_PER_CORE, 1, available);
+    }
+
+    private static long totalFor(long heapBytes, long pageBytes) {
+        long fixed = pageBytes + heapBytes + heapBytes / HEAP_PER_OVERHEAD_BYTE + BASE_OVERHEAD_BYTES;
+        return Math.ceilDiv(fixed + fixed / (TOTAL_PER_OVERHEAD_BYTE - 1), MIB) * MIB;
+    }
+
+    private static String heapLeavesNoRoom(long heapBytes, String bound) {
+        return ("State is kept outside the heap, and a heap of %s leaves it too little of %s."
+                        + " Remove -Xms and -Xmx from WINDLASS_JAVA_OPTS")
+                .formatted(Sizes.format(heapBytes), bound);
+    }
+}
