@@ -24,6 +24,10 @@ It is written only for ledgers with one copy. With more, another bookie is the w
 append would not scale. It must come after the sync, not beside it: a note that ran ahead would turn an ordinary crash into
 a false alarm. One write is under way for each ledger, and covers all that was synced meanwhile.
 
+On a busy shared machine, in three pairs of runs, the median acknowledgement of one link went from 2.3 to 2.4 ms to 3.7 to
+3.9 ms. Eight clients with batches of 10,000 sent 3.7 to 4.8 million links a second before, and 3.7 to 4.4 million after.
+Twelve kills under load raised no false alarm, and lost none of 8,333 acknowledged batches.
+
 The catalog's own log has a witness already, the `reached` mark of the [boot gate](boot-gate.md).
 
 ## Who stops
