@@ -76,7 +76,7 @@ node two or three times. A client behind a load balancer does the same.
 |---|---|
 | Count a silent node's whole silence as an outage | A node that never returns would add the bound to every window near it, on top of the grace. |
 | Allow 10 s for every request | It costs 5 s of lag in every window for a minute after a death, at the default grace. |
-| Tell a dead process, which holds nothing, from a paused one | A machine without power looks paused, so the rule is needed anyway. It would still shorten the wait after a crash. |
+| Tell a dead process, which holds nothing, from a paused one | A machine without power looks paused, so the rule is needed anyway. Added to it: a crash just before a window's end cost 4.8 s of lag in simulation, and now under 1.5 s. The 5 s for a time-out stay, since the machine may be shutting down. |
 | Hold only windows that end after the node's last sign of life, until it is back, and at most 10 s from that sign | Chosen. At the default grace it adds at most 5 s of lag, and only if the node fails in a window's last 5 s. |
 
 A link that is first sent during the grace, into a node that has just fallen silent, gets only the rest of its grace. Waiting for

@@ -62,6 +62,7 @@ final class Roster {
                 patience.noteAnswer(node, entry.health.silentRounds());
             }
             entry.health.noteAnswer();
+            entry.crashedAt = Long.MAX_VALUE;
             entry.nextEcho = report.echo() + 1;
             entry.heardAt = millis.getAsLong();
         } else if (last == null || report.incarnation() != last.incarnation() || report.sequence() <= last.sequence()) {
@@ -78,6 +79,12 @@ final class Roster {
     void noteCrash(int node, long nextSequence) {
         entry(node).health.noteCrash();
         entry(node).nextEcho = nextSequence;
+        entry(node).crashedAt = Math.min(entry(node).crashedAt, millis.getAsLong());
+    }
+
+    /** Returns when a node that has not answered since was found to have crashed, or {@link Long#MAX_VALUE}. */
+    long crashedAt(int node) {
+        return entry(node).crashedAt;
     }
 
     /** Gives up the nodes that have been silent for too long. */
@@ -200,6 +207,7 @@ final class Roster {
 
         long nextEcho;
         long heardAt;
+        long crashedAt = Long.MAX_VALUE;
         long clockOffset;
 
         Entry(NodeHealth health, long heardAt) {

@@ -28,18 +28,22 @@ final class SilentNodes {
     /** At {@code seenAt}, clients were sending records that they had kept since that earlier time. */
     private record Queue(long seenAt, long since) {}
 
-    /** {@code inOutage} says that ingest was down at its end, so that going to another node was of no use. */
-    private record Silence(long from, long to, boolean inOutage) {
+    /**
+     * @param crashedAt when the node's connections broke, which sent their clients elsewhere, or {@link Long#MAX_VALUE}
+     * @param inOutage whether ingest was down at its end, so that going to another node was of no use
+     */
+    private record Silence(long from, long to, long crashedAt, boolean inOutage) {
         long outstandingSince(long now) {
             long age = now - from;
             if (inOutage || age < Retries.AFTER_REFUSAL_MILLIS) {
                 // The client of a broken connection is still to come back, perhaps with records from a window's grace.
                 return ANY_TIME;
             }
-            if (age < UNNOTICED_MILLIS) {
+            if (age < UNNOTICED_MILLIS && crashedAt > now - Retries.AFTER_REFUSAL_MILLIS) {
                 return from;
             }
-            return isCalled(now) ? now - Retries.AFTER_SILENCE_MILLIS : now;
+            // This goes for a crashed node too, whose machine may be about to shut down and refuse nothing any more.
+            return isCalled(now) ? Math.max(from, now - Retries.AFTER_SILENCE_MILLIS) : now;
         }
 
         boolean isCalled(long now) {
@@ -48,8 +52,8 @@ final class SilentNodes {
     }
 
     /** Notes that a node is still silent. */
-    void note(int node, long silentSince, long now, boolean inOutage) {
-        silences.put(node, new Silence(silentSince, now, inOutage));
+    void note(int node, long silentSince, long crashedAt, long now, boolean inOutage) {
+        silences.put(node, new Silence(silentSince, now, crashedAt, inOutage));
     }
 
     /** Notes that clients are sending records that have waited since a time. A silent node gets its share of those too. */

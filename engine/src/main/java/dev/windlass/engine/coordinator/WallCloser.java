@@ -162,7 +162,8 @@ final class WallCloser {
         IntStream restarted = plan.members().stream()
                 .filter(member -> roster.live(member.node()).isPresent() && !roster.isLive(member))
                 .mapToInt(Plan.Member::node);
-        IntStream.concat(silent, restarted).forEach(node -> silentNodes.note(node, lastSignOf(node), now, !up));
+        IntStream.concat(silent, restarted)
+                .forEach(node -> silentNodes.note(node, lastSignOf(node), roster.crashedAt(node), now, !up));
         catchingUp |= !up || silentNodes.outstandingSince(now) < now;
         return up;
     }

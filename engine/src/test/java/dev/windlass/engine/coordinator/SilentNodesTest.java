@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class SilentNodesTest {
     private static final long SINCE = 100_000;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final SilentNodes nodes = new SilentNodes();
 
@@ -21,7 +22,7 @@ class SilentNodesTest {
     @Test
     void aNodeThatReturnsDuringAnOutageHoldsEveryWindowUntilItsClientsHaveRetried() {
         long back = SINCE + 120_000;
-        nodes.note(1, SINCE, back, true);
+        nodes.note(1, SINCE, NEVER, back, true);
 
         assertThat(nodes.outstandingSince(back + 1_999)).isNegative();
         assertThat(nodes.outstandingSince(back + 2_000)).isEqualTo(back + 2_000);
@@ -29,7 +30,7 @@ class SilentNodesTest {
 
     @Test
     void anOutageThatEndsWithoutTheNodeLeavesEarlierWindowsFreeToClose() {
-        nodes.note(1, SINCE, SINCE + 2_400, true);
+        nodes.note(1, SINCE, NEVER, SINCE + 2_400, true);
 
         assertThat(whileSilentAt(SINCE + 2_500)).isEqualTo(SINCE);
     }
@@ -43,8 +44,16 @@ class SilentNodesTest {
         assertThat(whileSilentAt(SINCE + 8_000)).isEqualTo(SINCE);
     }
 
+    @Test
+    void aCrashEndsTheWaitForClientsThatWouldSitOutAPause() {
+        nodes.note(1, SINCE, SINCE + 6_000, SINCE + 7_000, false);
+
+        assertThat(nodes.outstandingSince(SINCE + 7_999)).isEqualTo(SINCE);
+        assertThat(nodes.outstandingSince(SINCE + 8_000)).isEqualTo(SINCE + 3_000);
+    }
+
     private long whileSilentAt(long now) {
-        nodes.note(1, SINCE, now, false);
+        nodes.note(1, SINCE, NEVER, now, false);
         return nodes.outstandingSince(now);
     }
 }

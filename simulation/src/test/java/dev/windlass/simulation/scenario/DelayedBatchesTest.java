@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window waits for the batches that the cluster has delayed, and for no others. */
 class DelayedBatchesTest {
@@ -163,6 +164,24 @@ class DelayedBatchesTest {
 
             // The second is the time in which a client that met the dying node comes back.
             assertThat(s.clients.watermark().now() - dueAt).isLessThan(Math.max(downMillis, 1_000) + 500);
+        });
+    }
+
+    /** A crash a moment before the close would cost the 2 s in which its clients come back. */
+    @ParameterizedTest
+    @ValueSource(ints = {-4_000, -100, 2_000, 4_000})
+    void aCrashUpToASecondBeforeTheCloseCostsAboutASecondAtMost(int afterEndMillis) {
+        Scenario s = onWallClock(1);
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        s.run(() -> {
+            long window = s.cluster.settings().windowOf(s.clients.watermark().now());
+            long end = s.cluster.settings().startOf(window + 1);
+            s.world.sleep(end + afterEndMillis - s.clients.watermark().now());
+            s.cluster.crash(3);
+            s.await("publish", () -> s.clients.reader().latest(0).orElse(0L) >= window);
+
+            assertThat(s.clients.watermark().now() - end - s.grace.toMillis()).isLessThan(1_500);
         });
     }
 
