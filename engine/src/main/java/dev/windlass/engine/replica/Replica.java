@@ -80,11 +80,24 @@ public final class Replica {
 
     /** Brings the state to the journal's end in memory, from whatever this node has. It adds nothing to the disk copy. */
     public MemoryCopy restore(JournalView journal) {
+        long start = fibers.now();
+        boolean wasInMemory = memory != null;
         MemoryCopy copy = load(journal);
+        long loaded = fibers.now();
+        long[] bytesRead = {0};
         journal.read(after(copy.end()), records -> {
+            records.forEach(record -> bytesRead[0] += record.bytes().length);
             fibers.compute(1, () -> records.forEach(record -> replay(copy, record)));
             return true;
         });
+        LOG.info(
+                "Partition {} is restored: {}, and {} KiB of its journal in {} ms",
+                partition,
+                wasInMemory
+                        ? "from memory"
+                        : "with " + (disk.memoryBytes() >> 20) + " MiB from the disk in " + (loaded - start) + " ms",
+                bytesRead[0] >> 10,
+                fibers.now() - loaded);
         copy.noteCheckpoint(Anchor.checkpointOf(journal));
         return copy;
     }
