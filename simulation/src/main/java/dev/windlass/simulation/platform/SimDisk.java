@@ -86,6 +86,16 @@ public final class SimDisk {
                 .forEach(name -> harmFile(harm, files, name, earlier.getOrDefault(partition, Map.of()), random)));
     }
 
+    /** Wipes the contents of the files whose names begin like this. */
+    public void zero(String prefix) {
+        folders.values()
+                .forEach(files -> files.forEach((name, file) -> {
+                    if (name.startsWith(prefix)) {
+                        Arrays.fill(file.bytes, (byte) 0);
+                    }
+                }));
+    }
+
     /** Returns the disk as a new process sees it. That gets copies of the files, which a killed one cannot reach. */
     Disk mountedBy(NodeProcess process) {
         folders.replaceAll((_, files) -> copyOf(files));
