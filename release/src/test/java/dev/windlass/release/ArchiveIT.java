@@ -62,7 +62,7 @@ class ArchiveIT {
                         .as(Files.readString(log))
                         .isFalse();
             }
-            run(client(address, "ingest", "ingest", "links.csv", "--time-unit", "ms"));
+            run(client(address, "ingest", "ingest", "links.csv"));
 
             assertThat(run(client(address, "read", "labels")).lines()).containsExactlyInAnyOrderElementsOf(LABELS);
             assertThat(log).content().as("BookKeeper's routine messages").doesNotContain("New ledger");

@@ -113,6 +113,12 @@ final class Columns {
                 || !Role.areOneKind(nameOf(Role.SRC), nameOf(Role.DST));
     }
 
+    /** Tells whether the columns are called as in the HTTP interface, which defines what they hold. */
+    boolean haveOwnNames() {
+        return Stream.of(Role.SRC, Role.DST, Role.TIME)
+                .allMatch(role -> !chosen.containsKey(role) || nameOf(role).equalsIgnoreCase(role.word()));
+    }
+
     String describe(Role role) {
         return role.word() + " in " + describe(of(role));
     }

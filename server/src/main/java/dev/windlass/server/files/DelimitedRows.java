@@ -93,6 +93,9 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
 
     /** The library knows only a # in the first column. Here a mark needs a space after it, so that %41 stays an id. */
     private static boolean startsComment(char[] chars, int from, int to) {
+        if (chars[from] == '`') {
+            return JsonRows.isComment(new String(chars, from, to - from));
+        }
         int end = from;
         while (end < to && (chars[end] == '#' || chars[end] == '%' || chars[end] == '/')) {
             end++;

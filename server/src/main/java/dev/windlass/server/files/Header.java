@@ -21,6 +21,16 @@ record Header(FileOptions options, List<String> required) {
     private static final int CONVINCING_ROWS = 20;
 
     private static final Pattern WORDS = Pattern.compile("[\\p{L}_ ]+[0-9]?");
+    private static final Pattern SEVERAL_WORDS = Pattern.compile("\\p{L}\\S* ");
+
+    /** Returns how many of the first rows are one value of several words, which no reading makes a link. */
+    static int titlesIn(Sample sample) {
+        return (int) sample.rows().stream()
+                .limit(Math.min(sample.rows().size() - 1, MAX_ROWS_ABOVE))
+                .takeWhile(row ->
+                        row.width() == 1 && SEVERAL_WORDS.matcher(row.cell(0)).find())
+                .count();
+    }
 
     /** Returns the header's place among the sample's rows, or {@link #NONE}. */
     int find(Sample sample) {

@@ -75,8 +75,9 @@ final class JsonRows implements RowSource {
         return line;
     }
 
+    /** Text that was copied from a README has a code fence round it. */
     static boolean isComment(String line) {
-        return line.startsWith("#") || line.startsWith("//");
+        return line.startsWith("#") || line.startsWith("//") || line.startsWith("```");
     }
 
     private void read(JsonParser parser) {

@@ -11,21 +11,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param separator null for JSON lines
  * @param names the columns' names, if they have any
- * @param namesHaveDigits if not, a row with a digit is no header, which is quick to see
- * @param headerLine the line of the header, below any titles, or 0
+ * @param headerLine the line of the header, or else of the last title, or 0
  * @param body the sample's rows below that
  */
 record Layout(
         @Nullable Separator separator,
         List<String> names,
-        boolean namesHaveDigits,
+        LaterHeaders laterHeaders,
         long headerLine,
         Sample body,
         FileOptions options) {
 
     private Layout(
             @Nullable Separator separator, List<String> names, long headerLine, Sample body, FileOptions options) {
-        this(separator, names, String.join("", names).matches("(?s).*[0-9].*"), headerLine, body, options);
+        this(separator, names, new LaterHeaders(names, options), headerLine, body, options);
     }
 
     static Layout detect(Lines start, Header finder) {
@@ -82,12 +81,15 @@ record Layout(
                     ? sample.failure()
                     : new CommandFailure("it is empty, or has only comments. If ids start with #, add --no-comments");
         }
-        int row = finder.find(sample);
+        int titles = Header.titlesIn(sample);
+        Sample table = sample.from(titles);
+        int row = finder.find(table);
         if (row == Header.NONE) {
-            return new Layout(separator, namesInComment(sample, separator, finder), 0, sample, options);
+            long lastTitle = titles == 0 ? 0 : sample.rows().get(titles - 1).number();
+            return new Layout(separator, namesInComment(table, separator, finder), lastTitle, table, options);
         }
-        Line header = sample.rows().get(row);
-        Sample body = sample.from(row + 1);
+        Line header = table.rows().get(row);
+        Sample body = table.from(row + 1);
         if (body.usualWidth() > header.width()) {
             throw new CommandFailure("the header, %s has %d names for %d values, as when rows are numbered."
                             .formatted(header.describe(), header.width(), body.usualWidth())
@@ -124,7 +126,10 @@ record Layout(
         if (separator != null && row.isComment() && row.line() > headerLine && options.comments == null) {
             requireComment(row, separator);
         }
-        return !row.isComment() && row.width() > 0 && row.line() > headerLine && !isHeaderAgain(row);
+        return !row.isComment()
+                && row.width() > 0
+                && row.line() > headerLine
+                && (separator == null || !laterHeaders.isRepeat(row));
     }
 
     /** A line such as {@code #1001,#1002} may be a link between order numbers, or one that was commented out. */
@@ -142,22 +147,10 @@ record Layout(
                 + " could be a comment or a row. Add --comments or --no-comments");
     }
 
-    /** Joining files repeats their header, which is harmless only if it is the same. */
-    private boolean isHeaderAgain(Row row) {
-        if (separator == null || (!namesHaveDigits && row.hasDigit()) || Boolean.FALSE.equals(options.header)) {
-            return false;
-        }
-        List<String> cells = row.texts();
-        if (cells.equals(names)) {
-            return true;
-        }
-        if (cells.stream().filter(names::contains).distinct().count() >= 2
-                || (options.header == null && !row.hasDigit() && Role.namesBothEnds(cells))) {
-            throw new CommandFailure("%s is another header, as when files are joined. Read each file on its own, or add"
-                            .formatted(new Line(row.line(), cells).describe())
-                    + " --skip-lines %d to read from there, or --no-header if it is a link".formatted(row.line() - 1));
-        }
-        return false;
+    /** Returns what to add to a row's refusal. With no header, a first row that is no link is most likely a title. */
+    String adviceOn(Row row) {
+        boolean first = names.isEmpty() && row.line() == body.rows().getFirst().number();
+        return first ? ". If this line is a title, add --skip-lines " + row.line() : "";
     }
 
     String describe() {

@@ -38,7 +38,9 @@ public final class LinkFile {
         return Sections.sort(file, new Header(options, List.of()), FileLinks.WIDTH, window, tally, layout -> {
             Columns columns = Columns.ofLinks(layout, timing, /* weighted= */ false);
             SharedIds sharedIds = new SharedIds(columns, layout.body());
-            return () -> new LinkReader(layout, columns, sharedIds, timing).toLinks();
+            return () -> new LinkReader(
+                            layout, columns, sharedIds, new TimeColumn(columns, layout, timing, Duration.ZERO))
+                    .toLinks();
         });
     }
 }

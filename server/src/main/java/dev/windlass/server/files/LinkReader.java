@@ -23,10 +23,10 @@ final class LinkReader {
     private final int op;
     private final int width;
 
-    LinkReader(Layout layout, Columns columns, SharedIds sharedIds, LinkFile.Timing timing) {
+    LinkReader(Layout layout, Columns columns, SharedIds sharedIds, TimeColumn time) {
         this.sharedIds = sharedIds;
         options = layout.options();
-        time = new TimeColumn(columns, layout, timing);
+        this.time = time;
         src = columns.of(Role.SRC);
         dst = columns.of(Role.DST);
         kind = columns.of(Role.KIND);

@@ -13,9 +13,11 @@ import java.util.regex.Pattern;
 
 /** Reads times that are numbers, all on one scale. The arithmetic is exact, so no link slips into the next window. */
 final class NumericTimes {
+    static final int EXCEL_1970_DAYS = 25_569;
+
     private static final Pattern GROUPED = Pattern.compile("[1-9][0-9]{0,2},[0-9]{3}");
     private static final Pattern ROUNDED = Pattern.compile("[0-9][.,][0-9]{0,5}E\\+[0-9]+");
-    private static final long EXCEL_1970_MILLIS = 25_569 * 86_400_000L;
+    private static final long EXCEL_1970_MILLIS = EXCEL_1970_DAYS * 86_400_000L;
     private static final int MAX_SAFE_DIGITS = 15;
     private static final int MAX_CHARS = 40;
 

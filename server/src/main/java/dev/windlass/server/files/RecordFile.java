@@ -58,12 +58,19 @@ public record RecordFile(
     }
 
     private Supplier<Section.Reader> linkReaders(Layout layout) {
-        boolean wantsTime =
-                input.columns().stream().anyMatch(column -> column.name().equals(InputColumns.TIME));
-        Timing timing = window != null || wantsTime ? Timing.EXPECTED : Timing.OPTIONAL;
+        Timing timing = window != null || readsTimes() ? Timing.EXPECTED : Timing.OPTIONAL;
         Columns columns = Columns.ofLinks(layout, timing, input.names().contains("weight"));
         SharedIds sharedIds = new SharedIds(columns, layout.body());
-        return () -> new LinkReader(layout, columns, sharedIds, timing).toRecordsOf(input);
+        return () -> new LinkReader(layout, columns, sharedIds, timesIn(columns, layout)).toRecordsOf(input);
+    }
+
+    private boolean readsTimes() {
+        return input.columns().stream().anyMatch(column -> column.name().equals(InputColumns.TIME));
+    }
+
+    /** A job that does not read the times sees only their windows. */
+    private TimeColumn timesIn(Columns columns, Layout layout) {
+        return new TimeColumn(columns, layout, Timing.OPTIONAL, readsTimes() ? Duration.ZERO : windowLength());
     }
 
     private Supplier<Section.Reader> tableReaders(Layout layout) {
@@ -78,7 +85,7 @@ public record RecordFile(
                 .filter(op -> !needed.contains(header.get(op)))
                 .toList();
         return () -> {
-            TimeColumn time = new TimeColumn(Columns.ofTime(layout), layout, Timing.OPTIONAL);
+            TimeColumn time = timesIn(Columns.ofTime(layout), layout);
             return new Section.Reader(time.describe(), (row, out) -> {
                 row.requireWidth(header.size());
                 needed.forEach(name -> row.requireDecoded(header.indexOf(name)));

@@ -8,8 +8,7 @@ import java.util.stream.Stream;
 
 /** What a column holds, and the names that people give it. Names are compared by their letters and digits alone. */
 enum Role {
-    SRC("(src|source|from|sender|payer|origin|orig|nameorig|debtor)" + Role.NOUN + "?(id|name|number|no)?|" + Role.NOUN
-            + "(id)?(src|source|from)(id)?"),
+    SRC("(" + Role.SOURCES + ")" + Role.NOUN + "?(id|name|number|no)?|" + Role.NOUN + "(id)?(src|source|from)(id)?"),
     DST("(dst|dest|destination|target|tgt|to|receiver|recipient|payee|beneficiary|namedest|creditor)" + Role.NOUN
             + "?(id|name|number|no)?|" + Role.NOUN + "(id)?(dst|dest|target|to)(id)?"),
     TIME("(event|unix|epoch|txn?|transaction|created|creation)?(time|timestamp|ts|datetime|date|epoch|unixtime)"
@@ -19,6 +18,9 @@ enum Role {
     WEIGHT("weight|w|cost|distance|length"),
     /** What a row of a feed of changes does. */
     OP("op");
+
+    /** Every name of {@link #SRC} holds one of these words. */
+    static final String SOURCES = "src|source|from|sender|payer|origin|orig|nameorig|debtor";
 
     private static final String NOUN = "(account|acct|user|customer|client|node|vertex|entity|party|address|addr)";
 

@@ -153,6 +153,11 @@ final class Row {
         return new String(bytes, offset(cell), length(cell), UTF_8);
     }
 
+    /** Returns all cells, with nothing between them. */
+    String joined() {
+        return new String(bytes, 0, starts[cells], UTF_8);
+    }
+
     List<String> texts() {
         return IntStream.range(0, width).mapToObj(this::text).toList();
     }

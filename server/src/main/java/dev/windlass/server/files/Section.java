@@ -51,7 +51,7 @@ final class Section {
             }
         } catch (IllegalArgumentException e) {
             records.truncate(before);
-            refusals.add(new Refusal(row.line(), String.valueOf(e.getMessage())));
+            refusals.add(new Refusal(row.line(), e.getMessage() + layout.adviceOn(row)));
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.LinkFile.Timing;
 import dev.windlass.server.text.Excerpts;
 import dev.windlass.server.text.Times;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -20,19 +21,27 @@ final class TimeColumn {
     private final boolean unitIsKnown;
     private final String description;
 
-    TimeColumn(Columns columns, Layout layout, Timing timing) {
+    /** A smaller number gives the same result in every unit, so it needs none. */
+    private final double harmlessBelow;
+
+    /** @param sameUntil the time before which all times give the command the same result */
+    TimeColumn(Columns columns, Layout layout, Timing timing, Duration sameUntil) {
+        harmlessBelow = Math.clamp(sameUntil.toMillis() / 1000.0, Double.MIN_VALUE, NumericTimes.EXCEL_1970_DAYS);
         FileOptions options = layout.options();
         column = columns.of(Role.TIME);
         important = timing != Timing.UNIMPORTANT;
         List<String> values = layout.body().values(column);
         Optional<TimeScale> stated =
                 Optional.ofNullable(options.timeScale).or(() -> TimeScale.ofName(columns.nameOf(Role.TIME)));
-        Optional<TimeScale> scale = stated.or(
-                () -> TimeScale.ofSizes(values.stream().filter(Sample::isNumber).toList()));
+        List<String> sampled = values.stream().filter(Sample::isNumber).toList();
+        Optional<TimeScale> sized = stated.isPresent() ? Optional.empty() : TimeScale.ofSizes(sampled);
+        boolean ownForm = columns.haveOwnNames() && TimeScale.areSmallAndWhole(sampled);
+        Optional<TimeScale> scale =
+                stated.or(() -> sized).or(() -> ownForm ? Optional.of(TimeScale.MS) : Optional.empty());
         unitIsKnown = scale.isPresent();
         numbersAreDates =
                 stated.isEmpty() && !values.isEmpty() && values.stream().allMatch(Dates::looksLikeDigitsOfDate);
-        numbers = new NumericTimes(scale.orElse(TimeScale.MS), unitIsKnown && stated.isEmpty(), options.zone);
+        numbers = new NumericTimes(scale.orElse(TimeScale.MS), sized.isPresent(), options.zone);
         dates = new Dates(values, options);
         zone = options.zone;
         String form = !numbersAreDates && layout.body().mostly(column, Sample::isNumber)
@@ -77,7 +86,7 @@ final class TimeColumn {
     }
 
     private long ifUnitIsKnown(long millis, Row row) {
-        if (!unitIsKnown && important && TimeScale.magnitude(row.text(column).strip()) != 0) {
+        if (!unitIsKnown && important && TimeScale.magnitude(row.text(column).strip()) >= harmlessBelow) {
             throw new CommandFailure("line %d: the time %s could count seconds, milliseconds or a spreadsheet's days."
                             .formatted(row.line(), Excerpts.quote(row.text(column)))
                     + " Add --time-unit s, --time-unit ms or --time-unit excel, or --time none if it is no time");

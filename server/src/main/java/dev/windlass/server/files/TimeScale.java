@@ -64,6 +64,14 @@ enum TimeScale {
                 .findFirst();
     }
 
+    /** Tells whether numbers are whole, and mostly too small to be Unix times in any unit. */
+    static boolean areSmallAndWhole(List<String> numbers) {
+        long small = numbers.stream()
+                .filter(number -> number.matches("-?[0-9]{1,8}"))
+                .count();
+        return 2 * small > numbers.size() && numbers.stream().allMatch(number -> number.matches("-?[0-9]+"));
+    }
+
     static boolean looksLikeUnixTime(String value) {
         return Sample.isNumber(value) && Stream.of(S, MS, US, NS).anyMatch(scale -> scale.isRecent(magnitude(value)));
     }

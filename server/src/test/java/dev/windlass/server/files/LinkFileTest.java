@@ -47,8 +47,10 @@ class LinkFileTest {
                         "quotes and spaces",
                         CLEAN.replaceAll("[^,\n]+", "\"$0\"").replace(',', ' ')),
                 argumentSet("comments", "# it's \"ours\n% too\n" + CLEAN + "  # end\n// really\n"),
+                argumentSet("a code fence", "```csv\n" + CLEAN + "```\n"),
                 argumentSet("blank rows", "\n" + CLEAN.replace("\n", "\n  \n,,\n")),
                 argumentSet("a title", "Links of May, 2024\nExported,2024-06-01\n\n" + CLEAN),
+                argumentSet("a title and no header", "My links\n" + ROWS),
                 argumentSet("Excel's separator line", "sep=;\n" + CLEAN.replace(',', ';')),
                 argumentSet("other names", "From Account,To_Account,TimeStamp\n" + ROWS),
                 argumentSet("names of things", "account_a,account_b,seen_at\n" + ROWS),
@@ -116,16 +118,7 @@ class LinkFileTest {
         assertThat(Reading.of("ann,bob\n1,2\n", "--header").links()).containsExactly("1|2|0|");
         assertThat(Reading.of("ann,bob\n1,2\n", "--no-header").links()).hasSize(2);
         assertThat(Reading.of("a;b,c\n", "--separator", "semicolon").links()).containsExactly("a|b,c|0|");
-        assertThat(Reading.of(
-                                "Title\np,Q,r,s\n1,2,3,4\n",
-                                "--src",
-                                "q",
-                                "--dst",
-                                "1",
-                                "--time",
-                                "s",
-                                "--skip-lines",
-                                "1")
+        assertThat(Reading.of("Title\np,Q,r,s\n1,2,3,4\n", "--src", "q", "--dst", "1", "--time", "s")
                         .links())
                 .containsExactly("2|1|4000|");
         assertThatThrownBy(() -> Reading.of(CLEAN, "--time", "9")).hasMessageContaining("--time '9' is not a column");
@@ -133,11 +126,8 @@ class LinkFileTest {
 
     @Test
     void rowsAddUpAndEachRefusalHasItsLine() throws IOException {
-        Reading reading = Reading.of(
-                "src,dst,time\n\"a\nb\",2,5\n# note\n1,,5\n1,,6\n1,234,5,6\n1,2,soon\n" + "x".repeat(129)
-                        + ",2,5\n\n3,4,7\n",
-                "--time-unit",
-                "ms");
+        Reading reading = Reading.of("src,dst,time\n\"a\nb\",2,5\n# note\n1,,5\n1,,6\n1,234,5,6\n1,2,soon\n"
+                + "x".repeat(129) + ",2,5\n\n3,4,7\n");
 
         assertThat(reading.links()).containsExactly("a\nb|2|5|", "3|4|7|");
         assertThat(reading.told())
@@ -195,7 +185,7 @@ class LinkFileTest {
                 {"src": "\\ud800", "dst": 2, "time": 5}
                 {}
                 {"src": 1, "dst": 2, "time": 5} {"src": 3, "dst": 4, "time": 5}
-                """, "--time-unit", "ms");
+                """);
 
         assertThat(reading.links()).containsExactly("9223372036854775807|2|5|card");
         assertThat(reading.told()).contains("line 2: invalid: it is not valid JSON", "4 refused");
@@ -281,9 +271,11 @@ class LinkFileTest {
     }
 
     @Test
-    void aTitleWithNoHeaderIsNeverDroppedInSilence() throws IOException {
-        assertThat(Reading.of("My links\n" + ROWS).told()).contains("line 1: invalid", "3 accepted");
-        assertThat(Reading.of("My links\n" + ROWS, "--skip-lines", "1").links()).isEqualTo(LINKS);
+    void aTitleThatCouldBeABrokenLinkIsRefusedWithTheOptionThatSkipsIt() throws IOException {
+        assertThat(Reading.of("Exported,2024\n" + ROWS).told())
+                .contains("line 1: invalid", "--skip-lines 1", "3 accepted");
+        assertThat(Reading.of("Exported,2024\n" + ROWS, "--skip-lines", "1").links())
+                .isEqualTo(LINKS);
     }
 
     @Test

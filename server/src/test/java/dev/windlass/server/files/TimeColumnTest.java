@@ -25,6 +25,7 @@ class TimeColumnTest {
             1706708096789                   | 2024-01-31T13:34:56.789Z
             1706708096789999                | 2024-01-31T13:34:56.789Z
             1706708096789999999             | 2024-01-31T13:34:56.789Z
+            59999                           | 1970-01-01T00:00:59.999Z
             2016-12-31T23:59:60Z            | 2016-12-31T23:59:59Z
             2016-12-31 15:59:60.5-08:00     | 2016-12-31T23:59:59.500Z
             2024-01-31T13:34:56.789999999999Z | 2024-01-31T13:34:56.789Z
@@ -94,8 +95,23 @@ class TimeColumnTest {
     @ParameterizedTest
     @ValueSource(strings = {"20", "59.999", "59999", "30000000000", "202401311334"})
     void aNumberThatIsNoUnixTimeNeedsItsUnit(String text) {
-        assertThatThrownBy(() -> times(List.of("0", text)))
+        assertThatThrownBy(() -> Reading.timed("from,to,time\n1,2,0\n1,2," + text))
                 .hasMessageContaining("line 3: the time '" + text + "'")
+                .hasMessageContaining("--time-unit s");
+    }
+
+    @Test
+    void anExportIsReadAsItIs() throws IOException {
+        assertThat(Reading.timed("src,dst,time,kind\n1,2,0,\n2,3,60000,card\n").links())
+                .containsExactly("1|2|0|", "2|3|60000|card");
+        assertThat(Reading.timed("{\"src\": 1, \"dst\": 2, \"time\": 20}").links())
+                .containsExactly("1|2|20|");
+    }
+
+    @Test
+    void numbersThatAnExportWouldNotHoldNeedTheirUnitUnderItsHeaderToo() {
+        assertThatThrownBy(() -> times(List.of("59.999"))).hasMessageContaining("--time-unit s");
+        assertThatThrownBy(() -> times(List.of("7", "1706708096", "1706708097")))
                 .hasMessageContaining("--time-unit s");
     }
 

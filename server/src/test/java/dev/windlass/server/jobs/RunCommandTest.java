@@ -63,6 +63,8 @@ class RunCommandTest {
             src,dst,miles/1,2,7                     | --weight none                      | 1,0.0 2,1.0
             1 2 20/1 3 90000                        | --time-unit s                      | 1,0.0 3,1.0
             1 2 0.5 20/1 3 2.5 90000                | --time-unit s                      | 1,0.0 3,2.5
+            1 2 0.5 20/1 3 2.5 59                   | --window 1m                        | 1,0.0 2,0.5 3,2.5
+            src,dst,time/1,2,20/1,3,90000           | --window 1m                        | 1,0.0 3,1.0
             src,dst/1,2                             | --dst-prefix 9                     | 1,0.0 92,1.0
             """)
     void weightsAndTimesAreReadAsTheOptionsSay(String lines, @Nullable String options, String rows) throws IOException {
@@ -77,14 +79,22 @@ class RunCommandTest {
             src,dst,cost,distance/1,2,7,8           |                 | --weight
             1 2 3/2 3 4 5/3 1                       |                 | adjacency list
             1700000000 1 2/1700000020 2 3           |                 | --src and --dst
-            src,dst,time/1,2,20                     |                 | --time-unit
-            1 2 0.5 20                              | --window 1m     | --time-unit
+            src,dst,t/1,2,90000                     |                 | --time-unit
+            src,dst,date/1,2,45322                  |                 | --time-unit
+            1 2 0.5 60                              | --window 1m     | --time-unit
             """)
     void aFileWithTwoReadingsStops(String lines, @Nullable String options, String cause) throws IOException {
         CommandRun run = sssp(lines, options);
 
         assertThat(run.err()).contains(cause);
         assertThat(run.exitCode()).isOne();
+    }
+
+    @Test
+    void weightsThatTheJobDoesNotTakeNeedNoUnitOfTime() throws IOException {
+        CommandRun run = CommandRun.of("run", "bfs", file("1 2 0.5\n2 3 7.25\n"), "--param=source=1", "--window=1d");
+
+        assertThat(run.out().lines().skip(1)).as(run.err()).containsExactlyInAnyOrder("1,0", "2,1", "3,2");
     }
 
     @Test
