@@ -3,7 +3,6 @@ package dev.windlass.cluster.ledgers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.windlass.cluster.NodeAddress;
-import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import java.security.SecureRandom;
 import java.util.List;
@@ -55,7 +54,7 @@ final class CatalogDriver implements MetadataClientDriver {
 
     @Override
     public RegistrationClient getRegistrationClient() {
-        return new ListedBookies(ClientSettings.attached(settings, Peers.class).config());
+        return new ListedBookies(ClientSettings.attached(settings, Peers.class));
     }
 
     @Override
@@ -74,11 +73,11 @@ final class CatalogDriver implements MetadataClientDriver {
     @Override
     public void close() {}
 
-    private record ListedBookies(NodeConfig config) implements RegistrationClient {
+    private record ListedBookies(Peers peers) implements RegistrationClient {
         @Override
         public CompletableFuture<Versioned<BookieServiceInfo>> getBookieServiceInfo(BookieId bookie) {
-            NodeAddress node = config.known().list().addressOf(Peers.nodeOf(bookie));
-            if (node.equals(NodeAddress.NONE)) {
+            NodeAddress node = peers.config().known().list().addressOf(Peers.nodeOf(bookie));
+            if (node.equals(NodeAddress.NONE) || !peers.isWorthCalling(Peers.nodeOf(bookie))) {
                 return CompletableFuture.failedFuture(new BKException.BKBookieHandleNotAvailableException());
             }
             BookieServiceInfo.Endpoint endpoint = new BookieServiceInfo.Endpoint(
@@ -88,8 +87,12 @@ final class CatalogDriver implements MetadataClientDriver {
 
         @Override
         public CompletableFuture<Versioned<Set<BookieId>>> getAllBookies() {
-            return unchanging(
-                    config.known().lineup().nodes().mapToObj(Peers::bookieOf).collect(Collectors.toSet()));
+            return unchanging(peers.config()
+                    .known()
+                    .lineup()
+                    .nodes()
+                    .mapToObj(Peers::bookieOf)
+                    .collect(Collectors.toSet()));
         }
 
         @Override

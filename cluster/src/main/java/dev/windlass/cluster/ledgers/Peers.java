@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.net.BookieId;
+import org.jspecify.annotations.Nullable;
 
 /** What this node believes about the bookies of the cluster, and so where new copies should go. */
 final class Peers {
@@ -28,12 +29,16 @@ final class Peers {
 
     private static final Duration SUSPECT_FOR = Duration.ofSeconds(10);
 
+    /** By then the coordinator has given a silent node up too, unless the cluster is starved. */
+    private static final Duration NOT_CALLED_FOR = Duration.ofSeconds(2);
+
     private final NodeConfig config;
     private final Duration giveUpAfter;
     private final LongSupplier clockNanos;
     private final Map<Integer, Long> avoidedSinceNanos = new HashMap<>();
     private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
     private final Map<Integer, Long> failedAtNanos = new HashMap<>();
+    private final Map<Integer, Long> droppedAtNanos = new HashMap<>();
 
     Peers(NodeConfig config, Duration giveUpAfter, LongSupplier clockNanos) {
         this.config = config;
@@ -79,6 +84,22 @@ final class Peers {
     /** Notes that a bookie has refused an entry, or has not answered. */
     synchronized void failed(int node) {
         failedAtNanos.put(node, clockNanos.getAsLong());
+    }
+
+    /** Notes that the connection to a silent bookie is being closed. */
+    synchronized void dropped(int node) {
+        failed(node);
+        droppedAtNanos.put(node, clockNanos.getAsLong());
+    }
+
+    /**
+     * Tells whether to connect to a bookie. If it is cut off, every request waits for as long as the attempt lasts, and
+     * nothing can end that sooner. The coordinator's word alone is not enough, since this node may still reach it.
+     */
+    synchronized boolean isWorthCalling(int node) {
+        boolean silent = isWithin(droppedAtNanos.get(node), NOT_CALLED_FOR)
+                || (isAvoided(node) && failedWithin(node, SUSPECT_FOR));
+        return !silent || !canSpare(node);
     }
 
     /** Notes that a bookie has been asked a question that a running one answers at once. */
@@ -155,7 +176,10 @@ final class Peers {
     }
 
     private boolean failedWithin(int node, Duration span) {
-        Long failedAt = failedAtNanos.get(node);
-        return failedAt != null && clockNanos.getAsLong() - failedAt < span.toNanos();
+        return isWithin(failedAtNanos.get(node), span);
+    }
+
+    private boolean isWithin(@Nullable Long nanos, Duration span) {
+        return nanos != null && clockNanos.getAsLong() - nanos < span.toNanos();
     }
 }

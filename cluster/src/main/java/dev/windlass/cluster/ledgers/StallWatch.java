@@ -116,7 +116,7 @@ final class StallWatch {
     }
 
     private void drop(int node) {
-        peers.failed(node);
+        peers.dropped(node);
         disconnect.accept(node);
     }
 }

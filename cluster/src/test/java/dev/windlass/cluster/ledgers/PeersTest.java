@@ -82,6 +82,33 @@ class PeersTest {
         assertThat(peers.lost()).containsExactly(1);
     }
 
+    @Test
+    void aBookieIsNotCalledOnlyForAWhileAfterThisNodeHasFoundItSilent() {
+        Peers peers = peersOn("abcde");
+        peers.avoid(Set.of(1));
+        assertThat(peers.isWorthCalling(1)).isTrue();
+
+        peers.dropped(1);
+        pass(Duration.ofSeconds(5));
+        assertThat(peers.isWorthCalling(1)).isFalse();
+        pass(Duration.ofSeconds(5));
+        assertThat(peers.isWorthCalling(1)).isTrue();
+
+        peers.avoid(Set.of());
+        peers.dropped(2);
+        assertThat(peers.isWorthCalling(2)).isFalse();
+        pass(Duration.ofSeconds(2));
+        assertThat(peers.isWorthCalling(2)).isTrue();
+    }
+
+    @Test
+    void aBookieThatCannotBeSparedIsAlwaysCalled() {
+        Peers peers = peersOn("abc");
+        peers.avoid(Set.of(1));
+        peers.dropped(1);
+        assertThat(peers.isWorthCalling(1)).isTrue();
+    }
+
     /** Returns node 0's view of a cluster with one node for each letter, which names its host. */
     private Peers peersOn(String hosts) {
         List<NodeAddress> nodes = IntStream.range(0, hosts.length())
