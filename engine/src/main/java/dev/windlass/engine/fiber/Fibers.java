@@ -1,6 +1,7 @@
 package dev.windlass.engine.fiber;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.platform.DataLoss;
 import dev.windlass.engine.platform.Scheduler;
 import java.util.ArrayList;
@@ -178,7 +179,8 @@ public final class Fibers {
      * @throws DataLoss if that is the cause. No try can succeed, and the node cannot do without it, so this stops the node
      */
     public <T> T retry(Supplier<T> attempt, Consumer<EngineException> onFailure) {
-        for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis = Math.min(2 * pauseMillis, maxPauseMillis)) {
+        Backoff pauses = new Backoff(this::now, FIRST_PAUSE_MILLIS, maxPauseMillis, Backoff.NEVER_FORGETS);
+        while (true) {
             try {
                 return attempt.get();
             } catch (EngineException e) {
@@ -187,6 +189,7 @@ public final class Fibers {
                 }
                 onFailure.accept(e);
             }
+            long pauseMillis = pauses.fail();
             sleep(
                     pauseMillis <= SHORT_PAUSE_MILLIS
                             ? pauseMillis
