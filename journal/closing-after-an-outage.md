@@ -105,3 +105,7 @@ Three local nodes of 256 MB on a shared machine with a load average of 30 to 44,
 |---|---|---|---|---|
 | 1 million a second for 20 s | 2 | 0 | 3.3 and 3.9 s | 1.0 million late, 14.5 s |
 | 300,000 a second, 20 s down | 4 | 0 | 27 to 29 s, and none by the run's end | 4.95 million late, 31 s. In another run a node stopped answering, for a cause that was not recorded. |
+
+Those runs were of `25be03b`. At `3aae9c6`, with other changes in between, the first case still passes, but in the second all three nodes ran
+out of heap after their restart, in both of two runs. One node then held 116 MB of `long` arrays and 32 MB of `int` arrays, and 84 MB was the
+unused rest of G1's regions: a batch of 600 KB takes a whole region of 1 MB, which admission does not count. The change that tipped it over has not been found.
