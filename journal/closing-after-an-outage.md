@@ -109,3 +109,4 @@ Three local nodes of 256 MB on a shared machine with a load average of 30 to 44,
 Those runs were of `25be03b`. At `3aae9c6`, with other changes in between, the first case still passes, but in the second all three nodes ran
 out of heap after their restart, in both of two runs. One node then held 116 MB of `long` arrays and 32 MB of `int` arrays, and 84 MB was the
 unused rest of G1's regions: a batch of 600 KB takes a whole region of 1 MB, which admission does not count. The change that tipped it over has not been found.
+With `-XX:G1HeapRegionSize=4m`, one run of the same build passed with no late link.
