@@ -47,10 +47,12 @@ final class Dates {
     private static final Pattern DIGITS_ONLY =
             Pattern.compile("(19|20)[0-9]{2}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])([0-9]{6})?");
 
-    /** The one that worked last comes first. */
     private final List<DateTimeFormatter> formats = new ArrayList<>();
 
     private final ZoneId zone;
+
+    /** The format that worked last is tried first. */
+    private volatile int lastFit;
 
     /** Works out the order of day and month from the values, and refuses to guess it. */
     Dates(List<String> values, FileOptions options) {
@@ -113,7 +115,8 @@ final class Dates {
 
     /** Returns milliseconds since 1970, or throws a message for the user. */
     long parse(String text) {
-        for (int i = 0; i < formats.size(); i++) {
+        for (int first = lastFit, tried = 0; tried < formats.size(); tried++) {
+            int i = (first + tried) % formats.size();
             try {
                 TemporalAccessor parsed = formats.get(i).parse(text);
                 LocalTime time =
@@ -122,7 +125,9 @@ final class Dates {
                 long millis = ZonedDateTime.of(LocalDate.from(parsed), time, named)
                         .toInstant()
                         .toEpochMilli();
-                formats.addFirst(formats.remove(i));
+                if (tried > 0) {
+                    lastFit = i;
+                }
                 return millis;
             } catch (DateTimeException | ArithmeticException e) {
                 // Another format may fit.

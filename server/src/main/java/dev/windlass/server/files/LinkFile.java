@@ -37,10 +37,7 @@ public final class LinkFile {
     public static SortedRows read(String file, FileOptions options, Timing timing, Duration window, Tally tally) {
         return Sections.sort(file, new Header(options, List.of()), FileLinks.WIDTH, window, tally, layout -> {
             Columns columns = Columns.ofLinks(layout, timing, /* weighted= */ false);
-            SharedIds sharedIds = new SharedIds(columns, layout.body());
-            return () -> new LinkReader(
-                            layout, columns, sharedIds, new TimeColumn(columns, layout, timing, Duration.ZERO))
-                    .toLinks();
+            return new LinkReader(layout, columns, new TimeColumn(columns, layout, timing, Duration.ZERO)).toLinks();
         });
     }
 }

@@ -10,7 +10,7 @@ import java.math.BigDecimal;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 
-/** Turns rows into links. For one thread. */
+/** Turns rows into links. For any thread. */
 final class LinkReader {
     private final FileOptions options;
     private final SharedIds sharedIds;
@@ -23,10 +23,10 @@ final class LinkReader {
     private final int op;
     private final int width;
 
-    LinkReader(Layout layout, Columns columns, SharedIds sharedIds, TimeColumn time) {
-        this.sharedIds = sharedIds;
-        options = layout.options();
+    LinkReader(Layout layout, Columns columns, TimeColumn time) {
         this.time = time;
+        options = layout.options();
+        sharedIds = new SharedIds(columns, layout.body());
         src = columns.of(Role.SRC);
         dst = columns.of(Role.DST);
         kind = columns.of(Role.KIND);
@@ -47,9 +47,8 @@ final class LinkReader {
 
     /** Writes links as the records of a job. */
     Section.Reader toRecordsOf(InputColumns job) {
-        Rows link = new Rows(FileLinks.WIDTH);
         return new Section.Reader(description, (row, out) -> {
-            link.truncate(0);
+            Rows link = new Rows(FileLinks.WIDTH, 1);
             add(row, link);
             job.addTexts(out, LinkRows.time(link, 0), name -> switch (name) {
                 case "src" -> options.srcPrefix + row.text(src);

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,7 @@ public record RecordFile(
         boolean links = input.names().containsAll(List.of("src", "dst")) && LINK_COLUMNS.containsAll(input.names());
         Header header = new Header(options, links ? List.of() : ownColumns());
         try (SortedRows records = Sections.sort(
-                file, header, input.width(), windowLength(), tally, links ? this::linkReaders : this::tableReaders)) {
+                file, header, input.width(), windowLength(), tally, links ? this::linkReader : this::tableReader)) {
             while (records.hasNext()) {
                 long number = records.nextWindow();
                 List<Rows> batches = new ArrayList<>();
@@ -57,11 +56,10 @@ public record RecordFile(
         return input.names().subList(1, input.names().size());
     }
 
-    private Supplier<Section.Reader> linkReaders(Layout layout) {
+    private Section.Reader linkReader(Layout layout) {
         Timing timing = window != null || readsTimes() ? Timing.EXPECTED : Timing.OPTIONAL;
         Columns columns = Columns.ofLinks(layout, timing, input.names().contains("weight"));
-        SharedIds sharedIds = new SharedIds(columns, layout.body());
-        return () -> new LinkReader(layout, columns, sharedIds, timesIn(columns, layout)).toRecordsOf(input);
+        return new LinkReader(layout, columns, timesIn(columns, layout)).toRecordsOf(input);
     }
 
     private boolean readsTimes() {
@@ -73,7 +71,7 @@ public record RecordFile(
         return new TimeColumn(columns, layout, Timing.OPTIONAL, readsTimes() ? Duration.ZERO : windowLength());
     }
 
-    private Supplier<Section.Reader> tableReaders(Layout layout) {
+    private Section.Reader tableReader(Layout layout) {
         List<String> header = layout.names();
         List<String> needed = ownColumns();
         if (!header.containsAll(needed)) {
@@ -84,14 +82,12 @@ public record RecordFile(
         List<Integer> operations = Role.OP.columnsIn(header).stream()
                 .filter(op -> !needed.contains(header.get(op)))
                 .toList();
-        return () -> {
-            TimeColumn time = timesIn(Columns.ofTime(layout), layout);
-            return new Section.Reader(time.describe(), (row, out) -> {
-                row.requireWidth(header.size());
-                needed.forEach(name -> row.requireDecoded(header.indexOf(name)));
-                operations.forEach(op -> Deletions.refuse(row.text(op)));
-                input.addTexts(out, time.read(row), name -> row.text(header.indexOf(name)));
-            });
-        };
+        TimeColumn time = timesIn(Columns.ofTime(layout), layout);
+        return new Section.Reader(time.describe(), (row, out) -> {
+            row.requireWidth(header.size());
+            needed.forEach(name -> row.requireDecoded(header.indexOf(name)));
+            operations.forEach(op -> Deletions.refuse(row.text(op)));
+            input.addTexts(out, time.read(row), name -> row.text(header.indexOf(name)));
+        });
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Some lines of a file, each row of which has become exactly one of three things: a record, a refusal or a skipped row. */
 final class Section {
     /**
-     * Turns rows into records, on one thread.
+     * Turns rows into records, on any thread.
      *
      * @param description what was decided about the columns, so that no decision is silent
      * @param add throws {@link IllegalArgumentException} to refuse the row, or {@link CommandFailure} to stop the file

@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,25 +35,24 @@ final class Sections implements AutoCloseable {
     private final TextInput input;
     private final Layout layout;
     private final int width;
-    private final ThreadLocal<Section.Reader> readers;
+    private final Section.Reader reader;
     private final ThreadFactory threads = Thread.ofPlatform().daemon().factory();
     private final ExecutorService decoder = Executors.newSingleThreadExecutor(threads);
     private final ExecutorService parsers = Executors.newFixedThreadPool(THREADS, threads);
     private final Queue<Pending> pending = new ArrayDeque<>();
     private Section.@Nullable Unfinished unfinished;
 
-    private Sections(TextInput input, Layout layout, int width, Supplier<Section.Reader> newReader) {
+    private Sections(TextInput input, Layout layout, int width, Section.Reader reader) {
         this.width = width;
         this.input = input;
         this.layout = layout;
-        this.readers = ThreadLocal.withInitial(newReader);
+        this.reader = reader;
     }
 
     /**
      * Returns a file's records in the order of their windows. The tally gets every row that is not among them.
      *
      * @param width the number of a record's fields, of which the first is its time
-     * @param readers gives, for the file's layout, what makes a reader for each thread
      */
     static SortedRows sort(
             String file,
@@ -62,7 +60,7 @@ final class Sections implements AutoCloseable {
             int width,
             Duration window,
             Tally tally,
-            Function<Layout, Supplier<Section.Reader>> readers) {
+            Function<Layout, Section.Reader> readerOf) {
         if (window.toMillis() < 1) {
             throw new CommandFailure("a window lasts at least 1ms");
         }
@@ -70,10 +68,9 @@ final class Sections implements AutoCloseable {
         SortedRows sorted = new SortedRows(width, window.toMillis(), SortedRows.RUN_BYTES);
         try (TextInput input = new TextInput(file, header.options())) {
             Layout layout = Layout.detect(input.start(), header);
-            Supplier<Section.Reader> newReader = readers.apply(layout);
-            tally.say("Reading " + name + ": " + layout.describe() + ", "
-                    + newReader.get().description());
-            try (Sections sections = new Sections(input, layout, width, newReader)) {
+            Section.Reader reader = readerOf.apply(layout);
+            tally.say("Reading " + name + ": " + layout.describe() + ", " + reader.description());
+            try (Sections sections = new Sections(input, layout, width, reader)) {
                 sections.copy(sorted, tally);
             }
             return sorted;
@@ -122,13 +119,12 @@ final class Sections implements AutoCloseable {
     }
 
     private Section read(Lines lines) {
-        return new Section(lines, layout, width, readers.get());
+        return new Section(lines, layout, width, reader);
     }
 
     @Override
     public void close() {
         decoder.shutdownNow();
         parsers.shutdownNow();
-        readers.remove();
     }
 }
