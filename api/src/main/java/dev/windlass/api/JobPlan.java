@@ -8,8 +8,13 @@ import java.util.function.UnaryOperator;
  * A job in the form that the engine runs: a chain of loops. Every other operator is lowered to these.
  *
  * @param input the format of the source
+ * @param build differs between two versions of the job's code or parameters, which never share a window
  */
-public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> declarations) {
+public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> declarations, long build) {
+    public JobPlan(Format<?> input, List<Stage> stages, List<Declaration> declarations) {
+        this(input, stages, declarations, 0);
+    }
+
     /** One loop, and the maps and filters that lead up to it. */
     public record Stage(UnaryOperator<Rows> transform, Loop.Factory loop, boolean incremental, StateUse stateUse) {
         public Stage(UnaryOperator<Rows> transform, Loop.Factory loop, boolean incremental) {

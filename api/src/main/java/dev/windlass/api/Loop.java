@@ -12,7 +12,8 @@ package dev.windlass.api;
  * <p><b>Threads.</b> Calls on one instance never overlap, and each sees what the earlier ones did. They must not block.
  * Instances for other partitions and windows run at the same time.
  *
- * <p><b>Retries.</b> After a failure the engine drops all of the window's changes and starts again with a new instance.
+ * <p><b>Retries.</b> After a failure the engine drops the changes of the running pass, or of the whole window, and starts
+ * again with a new instance.
  * If it had saved the loop between two supersteps, the new instance gets the saved {@linkplain LoopContext loop state}
  * and its first call is {@code step} or {@code finish}. So whatever a later call needs must be in loop state, in
  * carried state or in a message: an instance's own fields do not survive.

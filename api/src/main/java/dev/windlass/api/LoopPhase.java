@@ -18,10 +18,29 @@ public interface LoopPhase {
 
     Archive archive(ArchiveSpec spec);
 
+    /** Returns a table as the previous window left it, whatever passes this one has had. */
+    TableView tableBefore(TableSpec spec);
+
+    /** Returns an archive as the previous window left it. */
+    ArchiveView archiveBefore(ArchiveSpec spec);
+
     /**
-     * Returns this partition's one object of a type, which lasts from window to window but may be lost at any time. It
-     * is always lost when a window is rolled back, so it may hold anything that follows from carried state. It is
-     * never lost between one pass over a window and the next.
+     * Returns the table of that name that is empty at the start of each window. It carries to later
+     * {@linkplain LoopContext#pass passes} what they need to know of earlier ones, outside the heap and through failures.
+     * Queries cannot read it.
+     */
+    Table windowTable(String name, int width);
+
+    /**
+     * Returns this partition's one object of a type, which lasts from window to window but may be lost between any two
+     * calls. It is always lost when changes are rolled back, so it may hold anything that follows from carried state.
+     */
+    <T> T memo(Class<T> type, Supplier<T> create);
+
+    /**
+     * Like {@link #memo}, but the object is never lost between one pass over a window and the next. It is in one node's heap
+     * only, so after a failure a window that has used it starts again from its first pass. A {@link #windowTable} has no such
+     * cost.
      */
     <T> T cache(Class<T> type, Supplier<T> create);
 

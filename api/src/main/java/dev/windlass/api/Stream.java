@@ -118,7 +118,8 @@ public final class Stream<T> {
          * Like {@link #iterate(Loop.Factory)}, for a loop that leaves the same result whether it gets a window's input all at
          * once or part by part. If it is the job's only loop, the engine may then run it in several <em>passes</em>, while the
          * window is still open. Each pass is a new instance with new loop state, and gets only the input that no earlier pass
-         * had. The last pass's totals are published. Readers still see the whole window or none of it.
+         * had, up to what fits in the heap, so a window may be larger than the cluster's memory. A finished pass outlasts a
+         * failure. The last pass's totals are published. Readers still see the whole window or none of it.
          */
         public void iterateIncrementally(Loop.Factory loop) {
             flow.addStage(stage, () -> new JobPlan.Stage(transform, loop, true, stateUse.get()));

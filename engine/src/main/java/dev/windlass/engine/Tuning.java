@@ -8,6 +8,7 @@ package dev.windlass.engine;
  * @param segmentBytes the size at which a journal moves on to a new ledger
  * @param gridFromNodes from this many nodes on, messages travel through a grid of relays instead of directly
  * @param passRecordsPerNode an early pass of fewer records than these costs more in barriers than it saves
+ * @param passBytes how much input a node takes into one pass, if its heap allows
  * @param standbys where a second node keeps each partition ready
  */
 public record Tuning(
@@ -16,6 +17,7 @@ public record Tuning(
         long segmentBytes,
         int gridFromNodes,
         long passRecordsPerNode,
+        long passBytes,
         Standbys standbys) {
     /** From this many nodes on, the voters own no partitions and are given no new copies. */
     public static final int SPARE_VOTERS_FROM_NODES = 40;
@@ -31,30 +33,40 @@ public record Tuning(
     }
 
     public static Tuning defaults() {
-        return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000, Standbys.IN_MEMORY);
+        return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000, 1L << 28, Standbys.IN_MEMORY);
     }
 
     public Tuning withBufferBytes(long bytes) {
-        return new Tuning(bytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, standbys);
+        return new Tuning(
+                bytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, passBytes, standbys);
     }
 
     public Tuning withCutEverySupersteps(int supersteps) {
-        return new Tuning(bufferBytes, supersteps, segmentBytes, gridFromNodes, passRecordsPerNode, standbys);
+        return new Tuning(
+                bufferBytes, supersteps, segmentBytes, gridFromNodes, passRecordsPerNode, passBytes, standbys);
     }
 
     public Tuning withSegmentBytes(long bytes) {
-        return new Tuning(bufferBytes, cutEverySupersteps, bytes, gridFromNodes, passRecordsPerNode, standbys);
+        return new Tuning(
+                bufferBytes, cutEverySupersteps, bytes, gridFromNodes, passRecordsPerNode, passBytes, standbys);
     }
 
     public Tuning withGridFromNodes(int nodes) {
-        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, nodes, passRecordsPerNode, standbys);
+        return new Tuning(
+                bufferBytes, cutEverySupersteps, segmentBytes, nodes, passRecordsPerNode, passBytes, standbys);
     }
 
     public Tuning withPassRecordsPerNode(long records) {
-        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, records, standbys);
+        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, records, passBytes, standbys);
+    }
+
+    public Tuning withPassBytes(long bytes) {
+        return new Tuning(
+                bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, bytes, standbys);
     }
 
     public Tuning withStandbys(Standbys kind) {
-        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, kind);
+        return new Tuning(
+                bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, passBytes, kind);
     }
 }

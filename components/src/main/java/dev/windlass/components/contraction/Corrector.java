@@ -7,6 +7,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Table;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Edge;
 import java.util.Arrays;
@@ -60,7 +61,7 @@ final class Corrector {
     /** Stores the rivals that are earlier than a hook of this window. A later pass cannot hook their pairs: they are joined. */
     void finish(Finish finish) {
         collect(finish);
-        HookTimes hookTimes = HookTimes.of(finish, context.window());
+        HookTimes hookTimes = new HookTimes(finish.windowTable("hook-times", HOOKS.width()));
         hookTimes.addAll(hooks);
         long[] earlier = new long[rivals.size()];
         int count = 0;
@@ -100,21 +101,8 @@ final class Corrector {
      * The time of each hook of the window so far, by the key of its pair. Pairs that share a key get the later time. That
      * may store a needless correction, but never misses one.
      */
-    private static final class HookTimes {
-        private final KeyedRows times = new KeyedRows(HOOKS.width());
-        private long window = -1;
-
-        static HookTimes of(Finish finish, long window) {
-            HookTimes hookTimes = finish.cache(HookTimes.class, HookTimes::new);
-            if (hookTimes.window != window) {
-                hookTimes.window = window;
-                hookTimes.times.clear();
-            }
-            return hookTimes;
-        }
-
+    private record HookTimes(Table times) {
         void addAll(Rows hooks) {
-            times.reserve(hooks.size());
             int[] slots = times.insertKeysOf(hooks);
             for (int hook = 0; hook < slots.length; hook++) {
                 times.set(slots[hook], TIME, Math.max(times.get(slots[hook], TIME), hooks.get(hook, TIME)));

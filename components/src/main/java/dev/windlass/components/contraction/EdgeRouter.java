@@ -78,7 +78,7 @@ final class EdgeRouter {
     /** Proposes or holds each edge that is needed, and returns how many are now proposed or held. */
     int propose(Superstep step, Rows edges) {
         KeyedRows lowerEnds = new KeyedRows(3);
-        int[] lowerEndOf = turnUpwards(edges, step.cache(KnownRanks.class, KnownRanks::new), lowerEnds);
+        int[] lowerEndOf = turnUpwards(edges, step.memo(KnownRanks.class, KnownRanks::new), lowerEnds);
         Outbox proposals = step.outbox(Hooks.PROPOSALS);
         Outbox questions = step.outbox(QUESTIONS);
         int proposed = 0;

@@ -11,7 +11,7 @@ import dev.windlass.api.Table;
 import dev.windlass.components.common.Endpoints;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
-import dev.windlass.components.contraction.store.WindowStart;
+import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ final class Intake {
     /** Answers the questions, and shows each answer's handle to a listener. */
     void answer(Superstep step, LongConsumer listener) {
         Table accounts = step.table(Forest.ACCOUNTS);
-        int firstMerge = WindowStart.firstMerge(step, context);
+        int firstMerge = step.archiveBefore(MergeLog.MERGES).size();
         Outbox askers = step.outbox(ANSWERS);
         for (Rows questions : step.inbox(QUESTIONS)) {
             answer(questions, accounts, firstMerge, askers, listener);

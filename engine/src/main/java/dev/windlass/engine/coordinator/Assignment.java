@@ -5,6 +5,7 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.state.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -127,7 +128,7 @@ final class Assignment {
     }
 
     /** Returns the plan that follows the old one. It makes the handovers that are ready, unless it has a failure to mend. */
-    Plan next(boolean grid, long base, Attachment.@Nullable Cut resume) {
+    Plan next(boolean grid, Version base, Attachment.@Nullable Cut resume) {
         long epoch = old.epoch() + 1;
         int[] owners = Arrays.copyOf(old.owners(), old.shape().partitions());
         long[] ownedSince = Arrays.copyOf(old.ownedSince(), owners.length);

@@ -7,10 +7,11 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.WindowCount;
-import dev.windlass.engine.state.CarriedState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the sealed windows to run next, and turns the members' results into commits. One exists for each epoch. */
@@ -25,8 +26,8 @@ final class Committer {
 
     private final Catalog catalog;
     private final Roster roster;
-    private final NodeContext node;
-    private EarlyPasses early;
+
+    private final EarlyPasses early;
     private long batches;
     private @Nullable Batch batch;
 
@@ -35,8 +36,8 @@ final class Committer {
 
     Committer(NodeContext node, Roster roster) {
         this.catalog = node.catalog();
-        this.node = node;
-        this.early = new EarlyPasses(node, CarriedState.NO_WINDOW);
+
+        this.early = new EarlyPasses(node);
         this.roster = roster;
     }
 
@@ -47,7 +48,7 @@ final class Committer {
     }
 
     /**
-     * Returns the control record with every commit that can be made now. It may also start or end a batch.
+     * Returns the control record with every pass and commit that can be recorded now. It may also start or end a batch.
      *
      * @throws EngineException if the job fails on the members' totals. The batch then stays, since its windows have run
      *     and only a new epoch undoes that.
@@ -58,11 +59,12 @@ final class Committer {
             return control;
         }
         return batch == null
-                ? startBatch(control, all.get(), clusterTime)
-                : commitBatch(control, batch, all.get(), clusterTime);
+                ? goOn(control, all.get(), true, clusterTime)
+                : endBatch(control, batch, all.get(), clusterTime);
     }
 
-    private Control startBatch(Control control, List<Report> reports, long clusterTime) {
+    /** Commits the windows that need no more work, or starts the next batch. */
+    private Control goOn(Control control, List<Report> reports, boolean mayStart, long clusterTime) {
         long knownBelow = reports.stream()
                 .mapToLong(report -> report.input().listedBelow())
                 .min()
@@ -71,99 +73,98 @@ final class Committer {
                 .flatMap(report -> report.input().waiting().stream())
                 .filter(window -> window.window() > control.published() && window.window() < knownBelow)
                 .toList());
-        boolean ready = reports.stream().allMatch(report -> report.loop().ready());
-        if (early.window() != control.published() + 1) {
-            early = new EarlyPasses(node, control.published() + 1);
-        }
+        boolean ready =
+                mayStart && reports.stream().allMatch(report -> report.loop().ready());
+        Passes passes = control.passes();
         if (waiting.isEmpty()) {
-            if (ready
-                    && catalog.job().isIncremental()
-                    && early.isDue(recordsSoFar(reports), control.watermark().clock(), clusterTime)) {
-                start(control, new long[] {early.window()}, true);
+            if (ready && early.isDue(control, reports, clusterTime)) {
+                start(control, new long[] {control.published() + 1}, true);
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
         }
-        if (early.passes() > 0 && early.done().records() == waiting.getFirst().records()) {
-            return commit(control, early.window(), early.done(), clusterTime);
+        if (passes.count() > 0 && passes.records() == waiting.getFirst().records()) {
+            batchWindows = Math.min(Batch.MAX_WINDOWS, batchWindows * BATCH_GROWTH);
+            return commitPasses(control, clusterTime);
         }
         if (ready) {
-            int limit = early.passes() > 0 ? 1 : Math.min(batchWindows, waiting.size());
-            int count = 0;
-            for (long records = 0; count < limit && records < batchRecords(reports.size()); count++) {
-                records += waiting.get(count).records();
-            }
-            start(
-                    control,
-                    waiting.stream().limit(count).mapToLong(WindowCount::window).toArray(),
-                    false);
+            start(control, firstBatchOf(waiting, passes.count() > 0 ? 1 : batchWindows, reports), false);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
+    }
+
+    /** A window that may need several passes ends its batch. */
+    private long[] firstBatchOf(List<WindowCount> waiting, int maxWindows, List<Report> reports) {
+        long firstLarge = reports.stream()
+                .mapToLong(report -> report.input().firstLarge())
+                .min()
+                .orElseThrow();
+        LongStream.Builder windows = LongStream.builder();
+        long records = 0;
+        for (WindowCount window : waiting.subList(0, Math.min(maxWindows, waiting.size()))) {
+            windows.add(window.window());
+            records += window.records();
+            if (records >= batchRecords(reports.size()) || window.window() >= firstLarge) {
+                break;
+            }
+        }
+        return windows.build().toArray();
     }
 
     private long batchRecords(int members) {
         return catalog.job().overlapsWindows() ? SIDE_BY_SIDE_RECORDS_PER_NODE * members : BATCH_RECORDS;
     }
 
-    /** Returns how many records the window after the published one has, or 0 if it is not open. */
-    private long recordsSoFar(List<Report> reports) {
-        return reports.stream()
-                .map(report -> report.input().firstOpen())
-                .filter(count -> count.window() == early.window())
-                .mapToLong(WindowCount::records)
-                .sum();
-    }
-
     private void start(Control control, long[] windows, boolean isEarly) {
-        batch = new Batch(++batches, control.published(), windows, early.passes(), isEarly);
+        batch = new Batch(
+                ++batches, control.published(), windows, control.passes().count(), isEarly);
     }
 
-    private Control commitBatch(Control control, Batch done, List<Report> reports, long clusterTime) {
-        List<Report.Finished> finished = reports.stream()
-                .map(report -> report.loop().finished())
-                .filter(result -> result != null && result.batch() == done.number())
+    private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {
+        List<Report> owners = reports.stream()
+                .filter(report -> report.loop().finishedBatch() == done.number())
                 .toList();
-        if (finished.size() < control.plan().ownerNodes().length) {
+        if (owners.size() < control.plan().ownerNodes().length) {
             return control;
         }
-        List<Report.Result> results = IntStream.range(0, done.windows().length)
-                .mapToObj(index -> sum(done, finished, index))
+        List<Report.Finished> finished = owners.stream()
+                .map(report -> Objects.requireNonNull(report.loop().finished()))
                 .toList();
-        batch = null;
-        if (done.early() || done.pass() > 0) {
-            early.add(results.getFirst());
-            return startBatch(control, reports, clusterTime);
-        }
         Control next = control;
         for (int index = 0; index < done.windows().length; index++) {
-            next = commit(
-                    commitEmptyBelow(next, done.windows()[index], clusterTime),
-                    done.windows()[index],
-                    results.get(index),
-                    clusterTime);
+            // Only the last window can have input left over.
+            next = commitEmptyBelow(
+                    index == 0 ? next : commitPasses(next, clusterTime), done.windows()[index], clusterTime);
+            Report.Result result = sum(done, finished, index);
+            next = next.withPasses(next.passes()
+                    .plus(result, named(result.totals()), owners.getFirst().build()));
         }
-        batchWindows = Math.min(Batch.MAX_WINDOWS, batchWindows * BATCH_GROWTH);
-        return next;
+        batch = null;
+        // A batch is announced before this record is stored. That must not let it build on unstored commits, or
+        // replace the cut that the stored record names.
+        return goOn(next, reports, next.published() == control.published() && control.cut() == null, clusterTime);
     }
 
     /** Returns all members' result for one window of a batch. */
     private Report.Result sum(Batch done, List<Report.Finished> finished, int index) {
-        Report.Result sum = new Report.Result(0, 0, catalog.identities());
+        Report.Result sum = new Report.Result(0, 0, catalog.identities(), false);
         for (Report.Finished member : finished) {
             Report.Result part = member.results().get(index);
             sum = new Report.Result(
                     part.supersteps(),
                     sum.records() + part.records(),
-                    catalog.fold(done.windows()[index], sum.totals(), part.totals()));
+                    catalog.fold(done.windows()[index], sum.totals(), part.totals()),
+                    sum.usedCache() || part.usedCache());
         }
         return sum;
     }
 
-    private Control commit(Control control, long window, Report.Result result, long clusterTime) {
+    private static Control commitPasses(Control control, long clusterTime) {
+        Passes passes = control.passes();
         return commit(
                 control,
-                new WindowCount(window, result.records()),
-                result.supersteps(),
-                named(result.totals()),
+                new WindowCount(control.published() + 1, passes.records()),
+                passes.supersteps(),
+                passes.totals(),
                 clusterTime);
     }
 

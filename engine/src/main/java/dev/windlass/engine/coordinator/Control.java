@@ -8,6 +8,7 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.Version;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param aliveAt the cluster's time when this was written; it is written again every so often, as a lease
  * @param calmUntil the cluster's time up to which the open windows have had their grace undisturbed, or 0
  * @param lastWithInput the latest published window that had input, however long ago it expired
- * @param cut the latest that every partition has stored, of a window that is not published
+ * @param underway the work that every partition has stored, and that is not published
  * @param origin the backup that the cluster starts from, if any
  */
 record Control(
@@ -30,7 +31,7 @@ record Control(
         Watermark watermark,
         History history,
         long lastWithInput,
-        Attachment.@Nullable Cut cut,
+        Underway underway,
         Holds holds,
         @Nullable Origin origin) {
     static final String KEY = "control";
@@ -38,13 +39,33 @@ record Control(
             .orOlder(new StoredFormat<>("control record", Format2.class, 2), Format2::upgrade)
             .orOlder(new StoredFormat<>("control record", Format1.class, 1), Format1::upgrade);
 
+    /** Finished passes, and the latest cut of the pass after them. */
+    record Underway(Passes passes, Attachment.@Nullable Cut cut) {
+        static final Underway NOTHING = new Underway(Passes.NONE, null);
+    }
+
+    /** A plan as releases up to 0.2.0 stored it, whose base was always a whole window. */
+    record PlanFormat2(
+            long epoch,
+            Shape shape,
+            List<Plan.Member> members,
+            int[] owners,
+            long[] ownedSince,
+            boolean grid,
+            long base,
+            Attachment.@Nullable Cut resume) {
+        Plan upgrade() {
+            return new Plan(epoch, shape, members, owners, ownedSince, grid, Version.endOf(base), resume);
+        }
+    }
+
     /** As release 0.2.0 stored it. */
     record Format2(
             long term,
             int coordinator,
             long aliveAt,
             long calmUntil,
-            Plan plan,
+            PlanFormat2 plan,
             Watermark watermark,
             History history,
             Attachment.@Nullable Cut cut,
@@ -57,11 +78,11 @@ record Control(
                     coordinator,
                     aliveAt,
                     calmUntil,
-                    plan,
+                    plan.upgrade(),
                     watermark,
                     history,
                     history.published(),
-                    cut,
+                    new Underway(Passes.NONE, cut),
                     holds,
                     origin);
         }
@@ -72,7 +93,7 @@ record Control(
             long term,
             int coordinator,
             long aliveAt,
-            Plan plan,
+            PlanFormat2 plan,
             Watermark watermark,
             History history,
             Attachment.@Nullable Cut cut) {
@@ -83,11 +104,11 @@ record Control(
                     coordinator,
                     aliveAt,
                     0,
-                    plan,
+                    plan.upgrade(),
                     watermark,
                     history,
                     history.published(),
-                    null,
+                    Underway.NOTHING,
                     Holds.NONE,
                     null);
         }
@@ -103,7 +124,7 @@ record Control(
                 new Watermark(clock, 0, List.of()),
                 History.EMPTY,
                 CarriedState.NO_WINDOW,
-                null,
+                Underway.NOTHING,
                 Holds.NONE,
                 null);
     }
@@ -113,36 +134,59 @@ record Control(
     }
 
     Progress progress() {
-        return new Progress(plan.epoch(), watermark.clock(), watermark.firstOpen(), published(), origin);
+        return new Progress(
+                plan.epoch(), watermark.clock(), watermark.firstOpen(), published(), passes().count(), origin);
     }
 
-    /** Returns the last window whose changes a new plan keeps. A restore's are kept from before they are published. */
-    long base() {
-        return origin != null && origin.empty() ? Math.max(origin.window(), published()) : published();
+    Passes passes() {
+        return underway.passes();
+    }
+
+    Attachment.@Nullable Cut cut() {
+        return underway.cut();
+    }
+
+    /** Returns the changes that a new plan keeps. A restore's are kept from before they are published. */
+    Version base() {
+        if (passes().count() > 0) {
+            return new Version(published() + 1, passes().count());
+        }
+        return Version.endOf(origin != null && origin.empty() ? Math.max(origin.window(), published()) : published());
     }
 
     Control claimedBy(int node) {
         return new Control(
-                term + 1, node, aliveAt, calmUntil, plan, watermark, history, lastWithInput, cut, holds, origin);
+                term + 1, node, aliveAt, calmUntil, plan, watermark, history, lastWithInput, underway, holds, origin);
     }
 
     /** Holds age by at most a lease, so that neither an outage nor a jump of the clock uses them up. */
     Control withAliveAt(long time, long nextCalmUntil) {
         Holds older = holds.olderBy(Math.clamp(time - aliveAt, 0, Coordinator.LEASE_MILLIS));
         return new Control(
-                term, coordinator, time, nextCalmUntil, plan, watermark, history, lastWithInput, cut, older, origin);
+                term,
+                coordinator,
+                time,
+                nextCalmUntil,
+                plan,
+                watermark,
+                history,
+                lastWithInput,
+                underway,
+                older,
+                origin);
     }
 
-    /** Notes that the job has gained archives, so that the old one is refused from now on. A loop that it saved runs again. */
+    /** Notes that the job has gained archives, so that the old one is refused from now on. Its unpublished work runs again. */
     Control withShape(Shape next) {
         if (next.equals(plan.shape())) {
             return this;
         }
-        return withPlan(new Plan(
+        return afresh().withPlan(new Plan(
                 plan.epoch(), next, plan.members(), plan.owners(), plan.ownedSince(), plan.grid(), plan.base(), null));
     }
 
     Control withPlan(Plan next) {
+        Passes kept = next.base().passesOver(published() + 1) == passes().count() ? passes() : Passes.NONE;
         return new Control(
                 term,
                 coordinator,
@@ -152,33 +196,45 @@ record Control(
                 watermark,
                 history,
                 lastWithInput,
-                next.resume(),
+                new Underway(kept, next.resume()),
                 holds,
                 origin);
     }
 
     Control withWatermark(Watermark next) {
         return new Control(
-                term, coordinator, aliveAt, calmUntil, plan, next, history, lastWithInput, cut, holds, origin);
+                term, coordinator, aliveAt, calmUntil, plan, next, history, lastWithInput, underway, holds, origin);
     }
 
     Control withCut(Attachment.Cut next) {
-        return new Control(
-                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, next, holds, origin);
+        return withUnderway(new Underway(passes(), next));
+    }
+
+    /** Notes that a pass has finished, which leaves its cuts without use. */
+    Control withPasses(Passes next) {
+        return withUnderway(new Underway(next, null));
+    }
+
+    /** Returns the record without any work that is not published. */
+    Control afresh() {
+        return withUnderway(Underway.NOTHING);
     }
 
     Control withHolds(Holds next) {
         return new Control(
-                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, cut, next, origin);
+                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, underway, next, origin);
     }
 
     Control withOrigin(@Nullable Origin next) {
         return new Control(
-                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, cut, holds, next);
+                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, underway, holds, next);
     }
 
     Control withHistory(History next) {
-        Attachment.Cut stillNeeded = cut != null && cut.window() > next.published() ? cut : null;
+        Attachment.Cut cut = cut();
+        Underway stillNeeded = new Underway(
+                next.published() == published() ? passes() : Passes.NONE,
+                cut != null && cut.window() > next.published() ? cut : null);
         return new Control(
                 term,
                 coordinator,
@@ -194,5 +250,10 @@ record Control(
                 stillNeeded,
                 holds,
                 origin);
+    }
+
+    private Control withUnderway(Underway next) {
+        return new Control(
+                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, next, holds, origin);
     }
 }

@@ -3,17 +3,20 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.api.LoopContext;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.WindowCount;
+import java.util.List;
 
 /**
- * Runs an incremental job's loop over the next window's input while that window is still open, so that the close leaves
- * little or nothing to do. One exists for each window and epoch.
+ * Says when to run an incremental job's loop over the next window's input while that window is still open. That frees the
+ * input's memory, and leaves little or nothing to do at the close.
  *
- * <p>A pass needs no agreed point in the input. Each partition takes what it has logged so far, and the window is done
- * once it is sealed and the passes have taken as many records as it holds.
+ * <p>A pass needs no agreed point in the input. Each partition takes what it has logged so far, up to a bound, and the window
+ * is done once it is sealed and the passes have taken as many records as it holds.
  */
-final class EarlyPasses {
+record EarlyPasses(NodeContext node) {
     /** A smaller cluster waits for as many records as one of this size. */
     private static final int MIN_NODES = 5;
 
@@ -26,49 +29,42 @@ final class EarlyPasses {
     /** A hundredth of a window takes about as long as nothing at all, so it is left to the last pass. */
     private static final int LEFT_OVER_DIVISOR = 100;
 
-    private final EngineSettings settings;
-    private final long passRecords;
-    private final long window;
-    private int passes;
-    private Report.Result done = new Report.Result(0, 0, new long[0]);
+    /** Later passes are full ones, since their number limits how large the window can get. */
+    private static final int MAX_SMALL_PASSES = LoopContext.MAX_PASSES / 4;
 
-    EarlyPasses(NodeContext node, long window) {
-        this.settings = node.settings();
-        this.passRecords = node.tuning().passRecordsPerNode()
-                * Math.max(MIN_NODES, node.lineup().count());
-        this.window = window;
-    }
-
-    long window() {
-        return window;
-    }
-
-    int passes() {
-        return passes;
-    }
-
-    /** Returns what the passes so far come to. */
-    Report.Result done() {
-        return done;
-    }
-
-    void add(Report.Result pass) {
-        passes++;
-        done = new Report.Result(
-                Math.max(done.supersteps(), pass.supersteps()), done.records() + pass.records(), pass.totals());
-    }
-
-    /** Tells whether to start a pass, given how many records the open window has by now. */
-    boolean isDue(long records, ClockMode clock, long clusterTime) {
-        long waiting = records - done.records();
-        if (waiting <= records / LEFT_OVER_DIVISOR || passes + 1 >= LoopContext.MAX_PASSES) {
+    /** Tells whether to start a pass over the window after the published one, given all members' reports. */
+    boolean isDue(Control control, List<Report> reports, long clusterTime) {
+        long window = control.published() + 1;
+        List<Report.Input> inputs = reports.stream()
+                .map(Report::input)
+                .filter(input -> input.firstOpen().window() == window)
+                .toList();
+        long records = inputs.stream()
+                .map(Report.Input::firstOpen)
+                .mapToLong(WindowCount::records)
+                .sum();
+        long waiting = records - control.passes().records();
+        int passes = control.passes().count();
+        if (!node.catalog().job().isIncremental() || waiting <= 0 || passes >= Batch.MAX_EARLY_PASSES) {
             return false;
         }
+        if (inputs.stream().anyMatch(Report.Input::fullPass)) {
+            return true;
+        }
+        long worthAPass = node.tuning().passRecordsPerNode()
+                * Math.max(MIN_NODES, node.lineup().count());
+        return passes < MAX_SMALL_PASSES
+                && waiting > records / LEFT_OVER_DIVISOR
+                && (waiting >= worthAPass
+                        || (control.watermark().clock() == ClockMode.WALL && closesSoon(window, clusterTime)));
+    }
+
+    private boolean closesSoon(long window, long clusterTime) {
+        EngineSettings settings = node.settings();
         long grace = settings.grace().toMillis();
         long lead = Math.max(
                 grace - SETTLE_MILLIS,
                 Math.min(MIN_LEAD_MILLIS, settings.window().toMillis() / 2));
-        boolean closesSoon = clock == ClockMode.WALL && clusterTime >= settings.startOf(window + 1) + grace - lead;
-        return closesSoon || waiting >= passRecords;
+        return clusterTime >= settings.startOf(window + 1) + grace - lead;
     }
 }

@@ -45,7 +45,7 @@ final class FrontDesk {
             coordinator.get().setCancelled(request.cancelled());
             return new Request.Done();
         });
-        rpc.serve(CoordinatorCalls.RecordCut.class, request -> desk.recordCut(request.cut()));
+        rpc.serve(CoordinatorCalls.RecordCut.class, request -> desk.recordCut(request.cut(), request.pass()));
     }
 
     private Commit commitOf(long window) {
@@ -120,9 +120,10 @@ final class FrontDesk {
         return new Request.Done();
     }
 
-    private Request.Done recordCut(Attachment.Cut cut) {
+    private Request.Done recordCut(Attachment.Cut cut, int pass) {
         Predicate<Control> isNewer = control -> control.plan().epoch() == cut.epoch()
                 && cut.window() > control.published()
+                && pass == control.passes().count()
                 && (control.cut() == null || control.cut().barriers() < cut.barriers());
         coordinator
                 .get()

@@ -4,6 +4,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -89,13 +90,20 @@ final class Planner {
         return membership
                 .choose(plan, lull)
                 .filter(members -> renew || !members.equals(plan.members()))
-                // A job that failed may have been mended since, and must not resume from the old code's cut.
-                .map(members -> placement
-                        .assignment(plan, members)
-                        .next(
-                                members.size() >= node.tuning().gridFromNodes(),
-                                control.base(),
-                                awaitsRetry() ? null : control.cut()));
+                .map(members -> {
+                    Control kept = mayGoOn(control.passes(), members) ? control : control.afresh();
+                    return placement
+                            .assignment(plan, members)
+                            .next(members.size() >= node.tuning().gridFromNodes(), kept.base(), kept.cut());
+                });
+    }
+
+    /** A job that failed may have been mended since, and must not go on from the old code's work. */
+    private boolean mayGoOn(Passes passes, List<Plan.Member> members) {
+        return !awaitsRetry()
+                && members.stream()
+                        .allMatch(member -> passes.canBeContinuedBy(
+                                roster.live(member.node()).orElseThrow()));
     }
 
     /** Notes that a new plan has been stored. */

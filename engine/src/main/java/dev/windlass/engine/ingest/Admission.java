@@ -1,6 +1,7 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.List;
 import java.util.function.Supplier;
@@ -9,8 +10,8 @@ import java.util.function.ToLongFunction;
 /**
  * Keeps a node's input within its memory.
  *
- * <p>A window waits for the batches that were turned away, and room comes free only when a window closes. So room goes to
- * the earliest windows first, or later ones would take it and wait for ever behind those that they keep out.
+ * <p>A window waits for the batches that were turned away, and room comes free only when a window closes or a pass takes
+ * from the next one. So room goes to the earliest windows first, or later ones would take it and wait for ever behind those that they keep out.
  */
 public final class Admission {
     /** Prepared loops and messages take some multiples of the input itself. */
@@ -40,6 +41,12 @@ public final class Admission {
         return sum(InputLog::backlogBytes);
     }
 
+    /** Tells whether the first open window has as much input waiting here as a pass can take. */
+    public boolean holdsFullPass() {
+        long firstOpen = node.view().progress().firstOpen();
+        return sum(log -> log.backlog().bytes(firstOpen)) >= PassSize.bytesForNode(node);
+    }
+
     /** Lets in a new submission, whose accepted input is given in the order of its windows, or throws. */
     void admit(String key, List<Part> parts) {
         long window = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
@@ -58,14 +65,18 @@ public final class Admission {
                         : taken + outstanding.refusedBytesBefore(window) <= room)) {
             return;
         }
-        if (logs.get().stream().anyMatch(log -> log.isDraining(firstOpen))) {
+        boolean passesLeft =
+                node.catalog().job().isIncremental() && node.view().progress().passes() < Batch.MAX_EARLY_PASSES;
+        if (logs.get().stream().anyMatch(log -> log.isDraining(firstOpen)) || (passesLeft && holdsFullPass())) {
             outstanding.noteRefused(key, window, Backlog.bytesOf(parts));
-            throw overloaded("is full of input that is waiting to be logged or published");
+            throw overloaded("is full of input that is waiting to be logged, run or published");
         }
-        // No room will come free before the next window closes, so later ones must not count against it.
+        // No room will come free before the next window closes or fills a pass, so later ones must not count against
+        // it.
         if (next
-                && taken <= (NEXT_WINDOW_ROOMS + 1) * room
-                && sum(log -> log.backlog().bytes(firstOpen)) <= NEXT_WINDOW_ROOMS * room) {
+                && (passesLeft
+                        || (taken <= (NEXT_WINDOW_ROOMS + 1) * room
+                                && sum(log -> log.backlog().bytes(firstOpen)) <= NEXT_WINDOW_ROOMS * room))) {
             return;
         }
         // A window that does not fit would gain nothing by waiting for this batch.

@@ -1,11 +1,13 @@
 package dev.windlass.engine.ingest;
 
-import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.protocol.Batch;
+import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.WindowCount;
+import dev.windlass.engine.state.Bisection;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,10 +15,13 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * One partition's accepted input that is not published yet. It answers for its first windows, as many as a batch can hold.
  * Later ones may still be in bundles.
+ *
+ * <p>It counts all of a window's records, but may have <em>released</em> the first ones, which are then only in the journal.
  */
 public final class Backlog {
     /** About what a part takes in the heap, besides its rows. */
@@ -31,11 +36,11 @@ public final class Backlog {
             new PriorityQueue<>(Comparator.comparingLong(entry -> entry.part().firstWindow()));
     private long droppedThrough = Long.MIN_VALUE;
     private long lastWindow = Long.MIN_VALUE;
-    private long entered;
+
     private long bytes;
 
-    /** {@code order} is the part's place in the log. */
-    private record Entry(long order, Part part) {}
+    /** {@code position} is that of the part's record in the journal. */
+    private record Entry(long position, Part part) {}
 
     Backlog(EngineSettings settings) {
         this.settings = settings;
@@ -48,8 +53,16 @@ public final class Backlog {
                 .sum();
     }
 
-    void add(List<Part> parts) {
-        parts.forEach(part -> enter(new Entry(entered++, part)));
+    /** Counts as released the records that a window has before a position. Nothing of it may have been added. */
+    void startReleased(WindowCount count, long position) {
+        WindowInput input = open(count.window());
+        input.records = count.records();
+        input.released = count.records();
+        input.countedBefore = position;
+    }
+
+    void add(List<Part> parts, long position) {
+        parts.forEach(part -> enter(new Entry(position, part)));
         unbundleFirstWindows();
     }
 
@@ -63,12 +76,43 @@ public final class Backlog {
         }
     }
 
-    /** Returns a window's batches so far, in the order of the log. */
-    public List<Rows> batches(long window) {
+    /** Frees the input that passes have taken. */
+    public void releaseThrough(InputMark taken) {
+        WindowInput input = windows.get(taken.window());
+        if (input != null) {
+            releaseWhile(input, first -> input.released + first.rows().size() <= taken.records());
+        }
+    }
+
+    /** Frees a window's first input, until it holds no more than so many bytes. */
+    void releaseDownTo(long window, long heldBytes) {
         WindowInput input = windows.get(window);
-        return input == null
-                ? List.of()
-                : input.entries.stream().map(entry -> entry.part().rows()).toList();
+        if (input != null) {
+            releaseWhile(input, _ -> input.bytes > heldBytes);
+        }
+    }
+
+    /** Tells whether all of a window's input after a mark is in memory. */
+    public boolean holdsAllAfter(InputMark mark) {
+        WindowInput input = windows.get(mark.window());
+        return input == null || input.released <= mark.records();
+    }
+
+    /** Adds to a pass's input as far as there is room, unless the next rows have been released. */
+    public void fill(PassInput pass, PassSize size) {
+        WindowInput input = windows.get(pass.end().window());
+        if (input == null || !holdsAllAfter(pass.end())) {
+            return;
+        }
+        List<Entry> entries = input.entries;
+        int next = Bisection.first(
+                entries.size(),
+                index -> entries.get(index).position() >= pass.end().position());
+        for (Entry entry : entries.subList(next, entries.size())) {
+            if (!pass.offer(entry.position(), entry.part().rows(), size)) {
+                return;
+            }
+        }
     }
 
     public long records(long window) {
@@ -86,6 +130,18 @@ public final class Backlog {
         return counts(windows, count);
     }
 
+    /** Returns the first window that has more input than so many bytes, among as many as a batch can hold. */
+    public long firstLargerThan(long limitBytes) {
+        Iterator<Map.Entry<Long, WindowInput>> all = windows.entrySet().iterator();
+        for (int seen = 0; seen < Batch.MAX_WINDOWS && all.hasNext(); seen++) {
+            Map.Entry<Long, WindowInput> window = all.next();
+            if (window.getValue().released > 0 || window.getValue().bytes - WINDOW_OVERHEAD_BYTES > limitBytes) {
+                return window.getKey();
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the latest window that has had input here. */
     public long lastWindow() {
         return lastWindow;
@@ -99,9 +155,10 @@ public final class Backlog {
         return bytes;
     }
 
+    /** Returns what a window's rows take in memory. */
     long bytes(long window) {
         WindowInput input = windows.get(window);
-        return input == null ? 0 : input.bytes;
+        return input == null ? 0 : input.bytes - WINDOW_OVERHEAD_BYTES;
     }
 
     private void enter(Entry entry) {
@@ -115,16 +172,44 @@ public final class Backlog {
             bytes += bytesOf(List.of(part));
             return;
         }
-        WindowInput input = windows.computeIfAbsent(part.firstWindow(), _ -> new WindowInput());
-        long added = bytesOf(part) + (input.entries.isEmpty() ? WINDOW_OVERHEAD_BYTES : 0);
+        WindowInput input = open(part.firstWindow());
+        if (entry.position() < input.countedBefore) {
+            return;
+        }
         int place = input.entries.size();
-        while (place > 0 && input.entries.get(place - 1).order() > entry.order()) {
+        while (place > 0 && input.entries.get(place - 1).position() > entry.position()) {
             place--;
         }
         input.entries.add(place, entry);
         input.records += part.rows().size();
-        input.bytes += added;
-        bytes += added;
+        count(input, bytesOf(part));
+    }
+
+    private WindowInput open(long window) {
+        lastWindow = Math.max(lastWindow, window);
+        return windows.computeIfAbsent(window, _ -> {
+            WindowInput input = new WindowInput();
+            count(input, WINDOW_OVERHEAD_BYTES);
+            return input;
+        });
+    }
+
+    private void releaseWhile(WindowInput input, Predicate<Part> test) {
+        int parts = 0;
+        for (;
+                parts < input.entries.size()
+                        && test.test(input.entries.get(parts).part());
+                parts++) {
+            Part part = input.entries.get(parts).part();
+            input.released += part.rows().size();
+            count(input, -bytesOf(part));
+        }
+        input.entries.subList(0, parts).clear();
+    }
+
+    private void count(WindowInput input, long addedBytes) {
+        input.bytes += addedBytes;
+        bytes += addedBytes;
     }
 
     private void unbundleFirstWindows() {
@@ -132,7 +217,7 @@ public final class Backlog {
                 && waitingBelow(bundles.element().part().firstWindow()).size() < Batch.MAX_WINDOWS) {
             Entry bundle = bundles.remove();
             bytes -= bytesOf(List.of(bundle.part()));
-            bundle.part().unbundle(settings).forEach(part -> enter(new Entry(bundle.order(), part)));
+            bundle.part().unbundle(settings).forEach(part -> enter(new Entry(bundle.position(), part)));
         }
     }
 
@@ -155,6 +240,8 @@ public final class Backlog {
     private static final class WindowInput {
         final List<Entry> entries = new ArrayList<>(1);
         long records;
+        long released;
+        long countedBefore;
         long bytes;
     }
 }

@@ -2,6 +2,7 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Span;
+import dev.windlass.engine.protocol.WindowCount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,8 +22,8 @@ final class InputIndex {
         bundles.addAll(checkpoint.bundles());
     }
 
-    InputCheckpoint checkpoint(long position, List<Decision> decisions) {
-        return new InputCheckpoint(position, decisions, extents.all(), List.copyOf(bundles));
+    InputCheckpoint checkpoint(long position, List<Decision> decisions, List<WindowCount> unpublished) {
+        return new InputCheckpoint(position, decisions, extents.all(), List.copyOf(bundles), unpublished);
     }
 
     void add(List<Part> parts, Span span, int recordBytes) {

@@ -11,16 +11,20 @@ import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
+import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.WindowCount;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** One partition's input: its journal, and the verdicts and backlog that follow from it. */
 public final class InputLog {
@@ -51,36 +55,55 @@ public final class InputLog {
         this.onLogged = onLogged;
     }
 
-    /** Reads the last checkpoint, the records after it, and any earlier ones whose windows are not published. */
+    /**
+     * Reads the last checkpoint, the records after it, and any earlier ones whose windows are not published. Of the window that
+     * passes may have taken from, it needs only the count, and holds no more than one pass's input.
+     */
     public void restore() {
-        long position = 0;
-        for (Attachment attachment : journal.attachments()) {
-            List<Logged> records = new ArrayList<>();
-            journal.readAttachment(attachment, records::addAll);
-            checkpointBytes = records.getFirst().bytes().length;
-            InputCheckpoint checkpoint = node.fibers()
-                    .compute(() ->
-                            InputCheckpoint.FORMAT.decode(records.getFirst().bytes()));
-            checkpoint.decisions().forEach(decisions::add);
-            index.restore(checkpoint);
-            index.expireThrough(((Attachment.Checkpoint) attachment).window());
-            position = checkpoint.position();
-        }
-        long checkpointed = position;
+        InputCheckpoint checkpoint = restoreCheckpoint();
         dropPublished();
-        journal.read(
-                new Span(index.extents().firstPositionAfter(published(), checkpointed), Long.MAX_VALUE), records -> {
-                    List<InputRecord> decoded = node.fibers().compute(() -> decode(records));
-                    for (int next = 0; next < records.size(); next++) {
-                        Logged logged = records.get(next);
-                        InputRecord record = decoded.get(next);
-                        backlog.add(record.accepted());
-                        if (logged.span().start() >= checkpointed) {
-                            index(record, logged.span(), logged.bytes().length);
-                        }
+        long next = published() + 1;
+        Optional<WindowCount> counted = checkpoint.unpublished().stream()
+                .filter(count -> count.window() == next && node.catalog().job().isIncremental())
+                .findFirst();
+        counted.ifPresent(count -> backlog.startReleased(count, checkpoint.position()));
+        long from = index.extents().firstPositionAfter(counted.isPresent() ? next : next - 1, checkpoint.position());
+        journal.read(new Span(from, Long.MAX_VALUE), records -> {
+            List<InputRecord> decoded = node.fibers().compute(() -> decode(records));
+            for (int place = 0; place < records.size(); place++) {
+                Logged logged = records.get(place);
+                InputRecord record = decoded.get(place);
+                backlog.add(record.accepted(), logged.span().start());
+                if (logged.span().start() >= checkpoint.position()) {
+                    index(record, logged.span(), logged.bytes().length);
+                }
+            }
+            backlog.releaseDownTo(next, PassSize.bytesForPartition(node));
+            return true;
+        });
+    }
+
+    /** Adds to a pass's input as far as there is room. What has been released is read from the journal. */
+    public void fill(PassInput pass, PassSize size) {
+        long window = pass.end().window();
+        if (!backlog.holdsAllAfter(pass.end())) {
+            Span span = index.of(window);
+            journal.read(new Span(Math.max(span.start(), pass.end().position()), span.end()), records -> {
+                List<Optional<Rows>> inputs = node.fibers()
+                        .compute(() -> records.stream()
+                                .map(logged -> inputOf(window, logged).findFirst())
+                                .toList());
+                for (int place = 0; place < records.size(); place++) {
+                    Optional<Rows> rows = inputs.get(place);
+                    if (rows.isPresent()
+                            && !pass.offer(records.get(place).span().start(), rows.get(), size)) {
+                        return false;
                     }
-                    return true;
-                });
+                }
+                return !backlog.holdsAllAfter(pass.end());
+            });
+        }
+        backlog.fill(pass, size);
     }
 
     /** Returns the verdict on a submission once it is durable. */
@@ -128,7 +151,10 @@ public final class InputLog {
         });
         // The window may have expired during the read, which then skipped its records.
         requireKept(request.window());
-        List<Rows> batches = node.fibers().compute(() -> inputOf(request.window(), records));
+        List<Rows> batches = node.fibers()
+                .compute(() -> records.stream()
+                        .flatMap(logged -> inputOf(request.window(), logged))
+                        .toList());
         long next = records.isEmpty() ? span.end() : records.getLast().span().end();
         return new ReadInput.Page(batches, next >= span.end() ? ReadInput.END : next);
     }
@@ -143,7 +169,8 @@ public final class InputLog {
         long segmentBytes = node.tuning().segmentBytes();
         if (extents.isWorthCompacting(checkpointBytes, segmentBytes)
                 || bytesSinceCheckpoint > Math.max(segmentBytes, 2 * checkpointBytes)) {
-            InputCheckpoint checkpoint = index.checkpoint(journal.end(), decisions.all());
+            InputCheckpoint checkpoint =
+                    index.checkpoint(journal.end(), decisions.all(), backlog.first(Batch.MAX_WINDOWS));
             long covered = bytesSinceCheckpoint;
             checkpointBytes = journal.attach(
                     new Attachment.Checkpoint(expiredThrough),
@@ -224,7 +251,7 @@ public final class InputLog {
                     Objects.requireNonNull(inFlight.remove(record.decision().key()));
             inFlightBytes -= heldBytes;
             index(record, span, length);
-            backlog.add(record.accepted());
+            backlog.add(record.accepted(), span.start());
             admission.outstanding().noteLogged(record.decision().key(), record.accepted());
             onLogged.accept(done.firstWindow());
             logged.complete(record.decision());
@@ -237,14 +264,29 @@ public final class InputLog {
         index.add(record.accepted(), span, length);
     }
 
-    private List<Rows> inputOf(long window, List<Logged> records) {
-        return decode(records).stream()
-                .flatMap(record -> record.accepted().stream())
+    private InputCheckpoint restoreCheckpoint() {
+        InputCheckpoint checkpoint = InputCheckpoint.NONE;
+        for (Attachment attachment : journal.attachments()) {
+            List<Logged> records = new ArrayList<>();
+            journal.readAttachment(attachment, records::addAll);
+            checkpointBytes = records.getFirst().bytes().length;
+            checkpoint = node.fibers()
+                    .compute(() ->
+                            InputCheckpoint.FORMAT.decode(records.getFirst().bytes()));
+            checkpoint.decisions().forEach(decisions::add);
+            index.restore(checkpoint);
+            index.expireThrough(((Attachment.Checkpoint) attachment).window());
+        }
+        return checkpoint;
+    }
+
+    /** Returns a record's rows in a window, as one batch or none. */
+    private Stream<Rows> inputOf(long window, Logged record) {
+        return InputRecord.FORMAT.decode(record.bytes()).accepted().stream()
                 .filter(part -> part.firstWindow() <= window && window <= part.lastWindow())
                 .flatMap(part -> part.unbundle(node.settings()).stream())
                 .filter(part -> part.firstWindow() == window)
-                .map(Part::rows)
-                .toList();
+                .map(Part::rows);
     }
 
     private static List<InputRecord> decode(List<Logged> records) {

@@ -47,6 +47,7 @@ public final class LocalRunner implements AutoCloseable {
     private final NavigableMap<Long, long[]> totals = Collections.synchronizedNavigableMap(new TreeMap<>());
     private long latestWindow = CarriedState.NO_WINDOW;
     private int nextPartition;
+    private boolean windowUsedCache;
 
     public LocalRunner(JobPlan job, Options options) {
         this.catalog = Catalog.of(job);
@@ -78,6 +79,7 @@ public final class LocalRunner implements AutoCloseable {
         WindowRun run = new WindowRun(0, 0, new long[states.size()]);
         try {
             int pass = 0;
+            windowUsedCache = false;
             for (List<Rows> batches : passes) {
                 long records = batches.stream().mapToLong(Rows::size).sum();
                 if (records > 0) {
@@ -137,9 +139,12 @@ public final class LocalRunner implements AutoCloseable {
             Tally tally = loops.superstep(mail);
             loops.advance(tally, mail);
             messages += tally.loops().getFirst().messages();
-            if (options.restoreAtEverySuperstep() && pass == 0 && loops.oldest().canCut()) {
+            if (options.restoreAtEverySuperstep()
+                    && !windowUsedCache
+                    && loops.oldest().canCut()) {
                 List<List<byte[]>> cut = save(loops.oldest(), shares);
-                states.forEach(state -> state.rollBackTo(Version.endOf(latestWindow)));
+                Version base = pass == 0 ? Version.endOf(latestWindow) : new Version(window, pass);
+                states.forEach(state -> state.rollBackTo(base));
                 shares = newShares(window, pass, inputs);
                 loops = newLoop(window, shares, threads);
                 restore(loops.oldest(), shares, cut);
@@ -152,6 +157,7 @@ public final class LocalRunner implements AutoCloseable {
                 outcomes.stream()
                         .map(PartitionLoop.Outcome::totals)
                         .reduce(catalog.identities(), (left, right) -> catalog.fold(window, left, right)));
+        windowUsedCache |= outcomes.stream().anyMatch(PartitionLoop.Outcome::usedCache);
         long[] work = outcomes.stream().mapToLong(PartitionLoop.Outcome::work).toArray();
         return new WindowRun(supersteps, messages, work);
     }
@@ -193,6 +199,7 @@ public final class LocalRunner implements AutoCloseable {
     private static void restore(WindowLoop loop, List<WindowLoop.Share> shares, List<List<byte[]>> cut) {
         for (WindowLoop.Share share : shares) {
             cut.get(share.state().partition()).forEach(part -> loop.restore(share, CutPart.FORMAT.decode(part)));
+            share.loop().restoreLoggedInput(share.input());
         }
     }
 

@@ -11,7 +11,10 @@ public sealed interface CutPart {
     /** Comes first. {@code totals} is what earlier loops of the window have published. */
     record Header(Position position, long[] totals) implements CutPart {}
 
-    /** What the window has done to carried state so far. */
+    /** How many records of the log the pass took. Releases up to 0.2.0 left this out, and took all of the window's. */
+    record Taken(long records) implements CutPart {}
+
+    /** What the pass has done to carried state so far. */
     record Carried(WindowChanges changes) implements CutPart {}
 
     /** A batch of input to a loop other than the first, whose input is in the log. */

@@ -28,6 +28,8 @@ public final class PartitionLoop {
     private int preparedBatches;
     private long[] totals;
     private long work;
+    private long records;
+    private boolean usedCache;
     private @Nullable EngineException failure;
 
     public PartitionLoop(Catalog catalog, long window, int pass, int partition, int partitions) {
@@ -40,12 +42,12 @@ public final class PartitionLoop {
         this.run = newRun(0);
     }
 
-    /** Prepares those batches that are new. The list is the window's input so far, in the order of the log. */
+    /** Prepares those batches that are new. The list is the pass's input so far, in the order of the log. */
     public synchronized void prepare(List<Rows> input) {
         runJob("while preparing its input", () -> {
             for (; preparedBatches < input.size(); preparedBatches++) {
                 run.prepare(input.get(preparedBatches));
-                work += input.get(preparedBatches).size();
+                records += input.get(preparedBatches).size();
             }
         });
     }
@@ -67,18 +69,19 @@ public final class PartitionLoop {
                 loop.step(turn);
             }
         });
-        work += turn.received();
+        count(turn);
     }
 
     synchronized Outcome finish(CarriedState state, Position position, List<Mail.Parcel> inbox) {
         finishStage(state, position, inbox);
-        return new Outcome(changes(state), totals, work);
+        return new Outcome(changes(state), totals, records + work, usedCache);
     }
 
     /** Returns the parts of a cut. They share memory with the loop, which must wait until they are written. */
     synchronized List<CutPart> save(CarriedState state, Position position) {
         List<CutPart> parts = new ArrayList<>();
         parts.add(new CutPart.Header(position, totals));
+        parts.add(new CutPart.Taken(records));
         parts.add(new CutPart.Carried(changes(state)));
         if (stage > 0) {
             run.input().forEach(batch -> parts.add(new CutPart.Input(batch)));
@@ -88,12 +91,26 @@ public final class PartitionLoop {
     }
 
     /** Replaces whatever has been prepared with the start of a saved loop. */
-    synchronized void restoreHeader(CutPart.Header header, List<Rows> input) {
+    synchronized void restoreHeader(CutPart.Header header) {
         stage = header.position().stage();
         totals = header.totals();
         // The job may have been replaced by one with fewer loops. That must fail the attempt, and not the node.
         runJob("while restoring loop " + stage, () -> run = newRun(stage));
-        preparedBatches = input.size();
+        records = Long.MAX_VALUE;
+    }
+
+    synchronized void restoreTaken(CutPart.Taken taken) {
+        records = taken.records();
+    }
+
+    /** Returns how many records a loop that has been restored had taken from the log. */
+    public synchronized long savedRecords() {
+        return records;
+    }
+
+    /** Ends a restore with those records, which a cut does not hold. */
+    public synchronized void restoreLoggedInput(List<Rows> input) {
+        records = input.stream().mapToLong(Rows::size).sum();
         if (stage == 0) {
             runJob("while preparing its input", () -> input.forEach(run::addInput));
         }
@@ -115,8 +132,13 @@ public final class PartitionLoop {
         CarriedState usable = run.stateUse() == StateUse.NEVER ? null : state;
         Turn.Finishing turn = new Turn.Finishing(catalog, usable, run.input(), position.aggregated(), inbox, totals);
         runJob("at the finish, after " + position.barriers() + " supersteps", usable, loop -> loop.finish(turn));
-        work += turn.received();
+        count(turn);
         return turn.emitted();
+    }
+
+    private void count(Turn turn) {
+        work += turn.received();
+        usedCache |= turn.usedCache();
     }
 
     private StageRun newRun(int stageNumber) {
@@ -157,6 +179,7 @@ public final class PartitionLoop {
      * What a partition has to show for a window.
      *
      * @param work how many input records and messages it has read
+     * @param usedCache whether a later pass may need something that is only in this process
      */
-    public record Outcome(WindowChanges changes, long[] totals, long work) {}
+    public record Outcome(WindowChanges changes, long[] totals, long work, boolean usedCache) {}
 }

@@ -3,6 +3,7 @@ package dev.windlass.engine.loop;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Combiner;
 import dev.windlass.api.Finish;
@@ -12,11 +13,13 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ abstract sealed class Turn implements LoopPhase {
     private final long[] aggregated;
     private final List<Mail.Parcel> parcels;
     private long received;
+    private boolean usedCache;
 
     private Turn(
             Catalog catalog,
@@ -58,8 +62,29 @@ abstract sealed class Turn implements LoopPhase {
     }
 
     @Override
-    public final <T> T cache(Class<T> type, Supplier<T> create) {
+    public final TableView tableBefore(TableSpec spec) {
+        return state().tableBefore(spec);
+    }
+
+    @Override
+    public final ArchiveView archiveBefore(ArchiveSpec spec) {
+        return state().archiveBefore(spec);
+    }
+
+    @Override
+    public final Table windowTable(String name, int width) {
+        return state().windowTable(Objects.requireNonNull(name), width);
+    }
+
+    @Override
+    public final <T> T memo(Class<T> type, Supplier<T> create) {
         return state().cache(type, create);
+    }
+
+    @Override
+    public final <T> T cache(Class<T> type, Supplier<T> create) {
+        usedCache = true;
+        return memo(type, create);
     }
 
     @Override
@@ -86,6 +111,10 @@ abstract sealed class Turn implements LoopPhase {
     /** Returns how many messages the loop has read. */
     final long received() {
         return received;
+    }
+
+    final boolean usedCache() {
+        return usedCache;
     }
 
     private CarriedState state() {

@@ -133,8 +133,9 @@ public final class WindowLoop {
         switch (part) {
             case CutPart.Header header -> {
                 position = header.position();
-                share.loop().restoreHeader(header, share.input());
+                share.loop().restoreHeader(header);
             }
+            case CutPart.Taken taken -> share.loop().restoreTaken(taken);
             case CutPart.Carried(WindowChanges changes) -> share.loop().restoreChanges(share.state(), changes);
             case CutPart.Input(Rows rows) -> share.loop().restoreInput(rows);
             case CutPart.LoopRows rows -> share.loop().restoreRows(rows);
@@ -191,7 +192,7 @@ public final class WindowLoop {
         }
     }
 
-    /** One partition's share of the window. {@code input} is complete, and may be partly prepared. */
+    /** One partition's share of a pass. {@code input} may be partly prepared. A loop that is restored does not use it. */
     public record Share(PartitionLoop loop, CarriedState state, List<Rows> input) {}
 
     /** The sizes that a loop works within. {@code bufferBytes} bounds the messages that a thread holds back. */

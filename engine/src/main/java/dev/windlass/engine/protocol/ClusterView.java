@@ -47,7 +47,7 @@ public final class ClusterView {
         this.fibers = fibers;
         this.changed = new Signal(fibers);
         this.plan = Plan.none(shape);
-        this.progress = new Progress(0, settings.clock(), 0, CarriedState.NO_WINDOW, null);
+        this.progress = new Progress(0, settings.clock(), 0, CarriedState.NO_WINDOW, 0, null);
     }
 
     /** Takes in a directive, and tells whether it is the newest so far. The caller raises {@link #changed}. */

@@ -36,5 +36,5 @@ public final class CoordinatorCalls {
     public record SetCancelled(boolean cancelled) implements Request<Request.Done> {}
 
     /** Says that every partition has stored a cut. Answered once a later plan would resume from it. */
-    public record RecordCut(Attachment.Cut cut) implements Request<Request.Done> {}
+    public record RecordCut(Attachment.Cut cut, int pass) implements Request<Request.Done> {}
 }

@@ -1,7 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.log.Attachment;
-import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.Version;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param owners each partition's node
  * @param ownedSince for each partition, the epoch since which its process has owned it without a break
  * @param grid whether messages travel through a grid of relays, and not directly
- * @param base the last window published before this plan; changes of later ones are dropped
- * @param resume the cut from which a window that was under way goes on, if any
+ * @param base the last window published before this plan, or a pass over the next; later changes are dropped
+ * @param resume the cut from which the pass after the base goes on, if any
  */
 public record Plan(
         long epoch,
@@ -24,14 +24,14 @@ public record Plan(
         int[] owners,
         long[] ownedSince,
         boolean grid,
-        long base,
+        Version base,
         Attachment.@Nullable Cut resume) {
     /** One process. A node that restarts has a new incarnation, and remembers nothing of the old one's work. */
     public record Member(int node, long incarnation) {}
 
     /** Returns the plan of a cluster that has not started. */
     public static Plan none(Shape shape) {
-        return new Plan(0, shape, List.of(), new int[0], new long[0], false, CarriedState.NO_WINDOW, null);
+        return new Plan(0, shape, List.of(), new int[0], new long[0], false, Version.EMPTY, null);
     }
 
     public boolean hasPartitionsOn(Member member) {

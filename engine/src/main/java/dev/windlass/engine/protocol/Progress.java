@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the current plan's
  * @param firstOpen every earlier window is closed
  * @param published this window and all earlier ones are published
+ * @param passes how many passes the window after that has had
  * @param origin the backup that the cluster starts from, if any
  */
 public record Progress(
@@ -16,6 +17,7 @@ public record Progress(
         ClockMode clock,
         long firstOpen,
         long published,
+        int passes,
         @Nullable Origin origin) {
     public boolean isRestoring() {
         return origin != null && origin.window() > published;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a node is doing.
  *
+ * @param build of the job that it runs
  * @param sequence counts this process's reports
  * @param term of the last directive that the node heard
  * @param echo the sequence of that directive
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Report(
         long incarnation,
+        long build,
         long sequence,
         long term,
         long echo,
@@ -53,7 +55,9 @@ public record Report(
      * @param accepting whether all its partitions can log input
      * @param sealedBelow earlier windows are closed here, and all their input is logged and counted
      * @param waiting the first of those that have input here and are not published
+     * @param firstLarge the first window that may need more than one pass here
      * @param firstOpen what it has logged so far for the first open window
+     * @param fullPass whether it holds as much of that as a pass can take
      * @param lastWindow no unpublished window after this one has input here
      */
     public record Input(
@@ -61,7 +65,9 @@ public record Report(
             Delayed delayed,
             long sealedBelow,
             List<WindowCount> waiting,
+            long firstLarge,
             WindowCount firstOpen,
+            boolean fullPass,
             long lastWindow,
             long backlogBytes) {
         /** Returns the window before which {@link #waiting} leaves none out. */
@@ -95,7 +101,7 @@ public record Report(
             String activity,
             String failure,
             @Nullable Finished finished) {
-        private long finishedBatch() {
+        public long finishedBatch() {
             return finished == null ? 0 : finished.batch();
         }
     }
@@ -103,6 +109,10 @@ public record Report(
     /** A node's results for the {@link Batch} with that number. */
     public record Finished(long batch, List<Result> results) {}
 
-    /** The result of one pass over a window, in which the loop took that many records. */
-    public record Result(int supersteps, long records, long[] totals) {}
+    /**
+     * The result of one pass over a window, in which the loop took that many records.
+     *
+     * @param usedCache whether a later pass may need something that is only in the node's process
+     */
+    public record Result(int supersteps, long records, long[] totals, boolean usedCache) {}
 }

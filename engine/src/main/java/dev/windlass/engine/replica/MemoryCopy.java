@@ -21,6 +21,7 @@ public final class MemoryCopy {
     private final CarriedState state;
     private final QueryQueue queries;
     private final Extents extents = new Extents();
+    private final PassMarks marks = new PassMarks();
 
     /** The records after {@link #settled}. */
     private final Deque<Unsettled> unsettled = new ArrayDeque<>();
@@ -59,6 +60,10 @@ public final class MemoryCopy {
 
     public QueryQueue queries() {
         return queries;
+    }
+
+    public PassMarks marks() {
+        return marks;
     }
 
     /** Tells where the kept windows' records are, and how many bytes have expired since the last checkpoint. */
@@ -106,7 +111,13 @@ public final class MemoryCopy {
         applyHeldThrough(version);
         boolean dropped = held != null;
         held = null;
-        return state.rollBackTo(version.orLater(Version.endOf(baseline))) || dropped;
+        return rollBackTo(version.orLater(Version.endOf(baseline))) || dropped;
+    }
+
+    /** Undoes all passes after a version, and tells whether there were any. */
+    public boolean rollBackTo(Version version) {
+        boolean tookInput = marks.dropAfter(version);
+        return state.rollBackTo(version) || tookInput;
     }
 
     Anchor end() {
@@ -152,6 +163,7 @@ public final class MemoryCopy {
         StateRecord record = StateRecord.FORMAT.decode(logged.bytes());
         endAt(record.after());
         held = record.windows().isEmpty() ? null : record;
+        marks.add(record);
         note(logged, record.lastWindow());
     }
 
@@ -173,7 +185,7 @@ public final class MemoryCopy {
         }
         held = count == windows.size()
                 ? null
-                : new StateRecord(record.after(), record.pass(), windows.subList(count, windows.size()));
+                : new StateRecord(record.after(), record.pass(), windows.subList(count, windows.size()), null);
     }
 
     private void startFrom(long window, long floor, Anchor anchor) {

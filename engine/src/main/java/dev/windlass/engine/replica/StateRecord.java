@@ -1,9 +1,11 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a state journal: what one batch did to a partition.
@@ -12,8 +14,13 @@ import java.util.List;
  * the version that it builds on, and overrides whatever came after that.
  *
  * @param pass how many passes its first window had had before; a record of a later pass than 0 has no other window
+ * @param taken where the pass over its last window stopped, if the job has passes and this one took any input here
  */
-public record StateRecord(Version after, int pass, List<WindowChanges> windows) {
+public record StateRecord(
+        Version after,
+        int pass,
+        List<WindowChanges> windows,
+        @Nullable InputMark taken) {
     public static final StoredFormat<StateRecord> FORMAT = new StoredFormat<>("state", StateRecord.class, 3)
             .orOlder(new StoredFormat<>("state", Format2.class, 2), Format2::upgrade)
             .orOlder(new StoredFormat<>("state", Format2.class, 1), Format2::upgrade);
@@ -25,11 +32,14 @@ public record StateRecord(Version after, int pass, List<WindowChanges> windows) 
     /** As releases up to 0.2.0 stored it. They kept all of a window's passes or none. */
     record Format2(long after, List<WindowChanges> windows) {
         StateRecord upgrade() {
-            return new StateRecord(Version.endOf(after), 0, windows);
+            return new StateRecord(Version.endOf(after), 0, windows, null);
         }
     }
 
     public long lastWindow() {
+        if (taken != null) {
+            return taken.window();
+        }
         return windows.isEmpty() ? after.window() : windows.getLast().window();
     }
 

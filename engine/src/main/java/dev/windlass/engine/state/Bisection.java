@@ -3,11 +3,11 @@ package dev.windlass.engine.state;
 import java.util.function.IntPredicate;
 
 /** Searches anything that is numbered and sorted. */
-final class Bisection {
+public final class Bisection {
     private Bisection() {}
 
     /** Returns the first number below {@code size} that passes a test, which all later ones do too, or else the size. */
-    static int first(int size, IntPredicate test) {
+    public static int first(int size, IntPredicate test) {
         int low = 0;
         int high = size;
         while (low < high) {

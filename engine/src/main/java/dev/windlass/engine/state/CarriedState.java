@@ -47,6 +47,7 @@ public final class CarriedState implements AutoCloseable {
     private final PagePool pool;
     private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
     private final Map<String, PagedArchive> archives = new LinkedHashMap<>();
+    private final WindowTables windowTables;
     private final List<Part> parts = new ArrayList<>();
     private final Map<Class<?>, Object> caches = new HashMap<>();
     private final CompletableFuture<Void> damage = new CompletableFuture<>();
@@ -75,6 +76,8 @@ public final class CarriedState implements AutoCloseable {
             archives.put(spec.name(), archive);
             parts.add(archive);
         }
+        this.windowTables = new WindowTables(partition, pool);
+        parts.add(windowTables);
     }
 
     public int partition() {
@@ -108,6 +111,21 @@ public final class CarriedState implements AutoCloseable {
         return declared(archives, spec.name());
     }
 
+    /** Returns a table that is empty at the start of each window, for use while holding the monitor. */
+    public Table windowTable(String name, int width) {
+        return windowTables.table(name, width);
+    }
+
+    /** Returns a table as the window before the current one left it, for use while holding the monitor. */
+    public TableView tableBefore(TableSpec spec) {
+        return new View(latest.window()).tableBefore(spec);
+    }
+
+    /** Like {@link #tableBefore}, for an archive. */
+    public ArchiveView archiveBefore(ArchiveSpec spec) {
+        return new View(latest.window()).archiveBefore(spec);
+    }
+
     public synchronized <T> T cache(Class<T> type, Supplier<T> create) {
         return type.cast(caches.computeIfAbsent(type, _ -> create.get()));
     }
@@ -117,8 +135,9 @@ public final class CarriedState implements AutoCloseable {
         requireUsable();
         return new WindowChanges(
                 latest.window(),
-                tables.values().stream()
-                        .flatMap(table -> table.changes().stream())
+                Stream.concat(
+                                tables.values().stream().flatMap(table -> table.changes().stream()),
+                                windowTables.changes())
                         .toList(),
                 archives.values().stream()
                         .flatMap(archive -> archive.changes().stream())
@@ -127,7 +146,13 @@ public final class CarriedState implements AutoCloseable {
 
     public synchronized void apply(WindowChanges changes, int pass) {
         enter(changes.window(), pass);
-        changes.tables().forEach(table -> declared(tables, table.name()).apply(table));
+        for (WindowChanges.TableChanges table : changes.tables()) {
+            if (WindowTables.includes(table)) {
+                windowTables.apply(table);
+            } else {
+                declared(tables, table.name()).apply(table);
+            }
+        }
         changes.archives().forEach(archive -> declared(archives, archive.name()).append(archive.added()));
     }
 

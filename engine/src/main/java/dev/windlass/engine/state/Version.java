@@ -16,6 +16,11 @@ public record Version(long window, int passes) implements Comparable<Version> {
         return new Version(window, pass + 1);
     }
 
+    /** Returns how many passes a window that is not finished has had. */
+    public int passesOver(long unfinished) {
+        return window == unfinished && passes != ALL_PASSES ? passes : 0;
+    }
+
     public boolean isAfter(Version other) {
         return compareTo(other) > 0;
     }

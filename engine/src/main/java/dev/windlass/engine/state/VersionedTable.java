@@ -158,7 +158,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
                 .toArray();
     }
 
-    /** Returns the table as a window left it. The view is valid until the table next changes. */
+    /** Returns the table as a window left it. The view is valid until the table is next rolled back or forgets. */
     TableView asOf(long window) {
         int size = sizeAt(Version.endOf(window));
         long undoSize = undoSizeAt(Version.endOf(window));

@@ -11,7 +11,6 @@ import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import dev.windlass.engine.state.Version;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -93,7 +92,7 @@ final class Attempt {
 
     private void run() {
         try {
-            partitions.forEach(Partition::restartPasses);
+
             activity = () -> "restoring "
                     + partitions.stream()
                             .filter(partition -> !isRestored(partition))
@@ -102,7 +101,10 @@ final class Attempt {
             List<StateLog> logs = partitions.stream()
                     .map(partition -> partition.state().orElseThrow())
                     .toList();
-            node.fibers().compute(1, () -> logs.forEach(log -> log.rollBackTo(Version.endOf(plan.base()))));
+            node.fibers().compute(1, () -> logs.forEach(log -> log.rollBackTo(plan.base())));
+            partitions.forEach(partition -> partition
+                    .preparer()
+                    .goOnFrom(plan.base(), partition.state().orElseThrow().marks()));
             ready = true;
             while (true) {
                 activity = () -> "";

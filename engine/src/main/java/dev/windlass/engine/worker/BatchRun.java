@@ -3,6 +3,7 @@ package dev.windlass.engine.worker;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
+import dev.windlass.engine.ingest.PassInput;
 import dev.windlass.engine.loop.Lockstep;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.PartitionLoop;
@@ -15,9 +16,13 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +42,9 @@ final class BatchRun {
     private final List<Report.Result> results = new ArrayList<>();
     private final List<List<WindowChanges>> changesByPartition;
 
+    /** Each partition's pass over the window that was started last. */
+    private final Preparer.Pass[] passes;
+
     /** Saves the batch's first window, until that has finished. */
     private @Nullable Cutter cutter;
 
@@ -53,6 +61,7 @@ final class BatchRun {
         this.loops = new Lockstep(threads, partitions.size());
         this.firstInbox = exchange.mail(barrier(-1));
         this.records = new long[batch.windows().length];
+        this.passes = new Preparer.Pass[partitions.size()];
         this.changesByPartition = partitions.stream()
                 .<List<WindowChanges>>map(_ -> new ArrayList<>())
                 .toList();
@@ -69,7 +78,7 @@ final class BatchRun {
                 superstep();
             }
         }
-        node.fibers().forEach(IntStream.range(0, partitions.size()).boxed().toList(), this::sync);
+        node.fibers().forEach(places(), this::sync);
         return new Report.Finished(batch.number(), results);
     }
 
@@ -80,7 +89,7 @@ final class BatchRun {
         }
         long window = batch.windows()[results.size()];
         if (started - results.size() > loops.size() || loops.size() == 0) {
-            return "finishing window " + window;
+            return (passes[0] == null ? "reading the input of window " : "finishing window ") + window;
         }
         String beside = loops.size() > 1 ? "(with " + (loops.size() - 1) + " more beside it) " : "";
         return ("in superstep " + loops.oldest().position().barriers() + " of window " + window + " " + beside
@@ -91,22 +100,56 @@ final class BatchRun {
     private void startNext() {
         int index = started++;
         long window = batch.windows()[index];
+        if (index == 0 && Cutter.resumes(plan, batch)) {
+            resume(window);
+        } else {
+            takeInput(window);
+            start(
+                    index,
+                    place -> share(
+                            place, passes[place].loop(), passes[place].input().batches()));
+        }
+        records[index] =
+                Arrays.stream(passes).mapToLong(pass -> pass.input().records()).sum();
+    }
+
+    /** Only the batch's last window may be left unfinished. Those before it are small. */
+    private void takeInput(long window) {
+        Consumer<Integer> take = place -> passes[place] = window == batch.lastWindow()
+                ? preparer(place).take(window)
+                : preparer(place).takeAll(window);
+        if (partitions.stream().allMatch(partition -> partition.preparer().holdsInput(window))) {
+            places().forEach(take);
+        } else {
+            node.fibers().forEach(places(), take);
+        }
+    }
+
+    private void resume(long window) {
+        List<PartitionLoop> restored = partitions.stream()
+                .map(partition -> partition.preparer().emptyLoop(window))
+                .toList();
+        start(0, place -> share(place, restored.get(place), List.of()));
+        Objects.requireNonNull(cutter).resume();
+        node.fibers()
+                .forEach(places(), place -> passes[place] = preparer(place).takeRestored(window, restored.get(place)));
+    }
+
+    private void start(int index, IntFunction<WindowLoop.Share> shareAt) {
         Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
-        partitions.forEach(partition ->
-                shares.put(partition.share(window), partition.state().orElseThrow()));
-        records[index] = shares.keySet().stream()
-                .flatMap(share -> share.input().stream())
-                .mapToLong(Rows::size)
-                .sum();
+        places().forEach(place -> shares.put(shareAt.apply(place), log(place)));
         var limits = new WindowLoop.Limits(
                 node.settings().partitions(), node.settings().maxSupersteps(), exchange.bufferBytes());
-        WindowLoop loop =
-                new WindowLoop(node.catalog(), limits, window, List.copyOf(shares.keySet()), firstInbox, index);
+        WindowLoop loop = new WindowLoop(
+                node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);
-        if (index == 0 && batch.mayCut()) {
-            cutter = new Cutter(node, plan, window, loop, shares);
-            cutter.resume();
+        if (index == 0) {
+            cutter = new Cutter(node, plan, batch, loop, shares);
         }
+    }
+
+    private WindowLoop.Share share(int place, PartitionLoop loop, List<Rows> input) {
+        return new WindowLoop.Share(loop, log(place).state(), input);
     }
 
     private void superstep() {
@@ -130,14 +173,34 @@ final class BatchRun {
             changesByPartition.get(index).add(outcomes.get(index).changes());
             totals = node.catalog().fold(window, totals, outcomes.get(index).totals());
         }
-        results.add(new Report.Result(supersteps, records[results.size()], totals));
+        results.add(new Report.Result(
+                supersteps,
+                records[results.size()],
+                totals,
+                outcomes.stream().anyMatch(PartitionLoop.Outcome::usedCache)));
     }
 
-    private void sync(int index) {
-        StateLog log = partitions.get(index).state().orElseThrow();
-        node.fibers()
-                .compute(() -> log.encode(batch, changesByPartition.get(index)))
-                .ifPresent(record -> node.fibers().await(log.append(batch.lastWindow(), record)));
+    /** The input is held until now, since a failure during the pass would have to read it again. */
+    private void sync(int place) {
+        PassInput input = passes[place].input();
+        boolean marked = node.catalog().job().isIncremental() && input.records() > 0;
+        log(place).sync(batch, changesByPartition.get(place), marked ? input.end() : null);
+        if (marked) {
+            preparer(place).release(input.end());
+        }
+    }
+
+    /** Returns the places of this node's partitions in their list. */
+    private List<Integer> places() {
+        return IntStream.range(0, partitions.size()).boxed().toList();
+    }
+
+    private Preparer preparer(int place) {
+        return partitions.get(place).preparer();
+    }
+
+    private StateLog log(int place) {
+        return partitions.get(place).state().orElseThrow();
     }
 
     private Barrier barrier(int number) {

@@ -4,6 +4,7 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.WindowLoop;
+import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
@@ -11,11 +12,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a window's loop between supersteps once it has run for long, and resumes it from there.
+ * Saves the loop of one pass between supersteps once it has run for long, and resumes it from there.
  *
  * <p>Any member may ask for a cut, on a barrier, and then all write theirs before the next superstep. Passing the next
  * barrier proves that all have, and the owner of partition 0 then has the coordinator record it. A member that writes a cut so
@@ -36,6 +38,7 @@ final class Cutter {
     private final NodeContext node;
     private final Plan plan;
     private final long window;
+    private final int pass;
     private final WindowLoop loop;
     private final Map<WindowLoop.Share, StateLog> logs;
     private final Deque<Attachment.Cut> lineage = new ArrayDeque<>();
@@ -43,26 +46,34 @@ final class Cutter {
     private long dueAt;
     private int lastCutBarriers;
 
-    Cutter(NodeContext node, Plan plan, long window, WindowLoop loop, Map<WindowLoop.Share, StateLog> logs) {
+    Cutter(NodeContext node, Plan plan, Batch batch, WindowLoop loop, Map<WindowLoop.Share, StateLog> logs) {
         this.node = node;
         this.plan = plan;
-        this.window = window;
+        this.window = loop.window();
+        this.pass = batch.pass();
         this.loop = loop;
         this.logs = logs;
+        this.dueAt = firstDueAt();
     }
 
-    /** Restores the loop from the plan's cut, if that is of this window, and starts the time to the next. */
-    void resume() {
+    /** Tells whether the plan has a cut of a batch's first pass. */
+    static boolean resumes(Plan plan, Batch batch) {
         Attachment.Cut cut = plan.resume();
-        if (cut != null && cut.window() == window) {
-            node.fibers()
-                    .forEach(
-                            logs.entrySet(),
-                            entry -> entry.getValue().readCut(cut, part -> loop.restore(entry.getKey(), part)));
-            lineage.add(cut);
-            lastCutBarriers = cut.barriers();
-        }
-        dueAt = node.fibers().now() + intervalAfter(MILLIS_PER_PARTITION * plan.owners().length);
+        return cut != null
+                && cut.window() == batch.windows()[0]
+                && batch.pass() == plan.base().passesOver(cut.window());
+    }
+
+    /** Restores the loop from the plan's cut, apart from the input that is in the log. */
+    void resume() {
+        Attachment.Cut cut = Objects.requireNonNull(plan.resume());
+        node.fibers()
+                .forEach(
+                        logs.entrySet(),
+                        entry -> entry.getValue().readCut(cut, part -> loop.restore(entry.getKey(), part)));
+        lineage.add(cut);
+        lastCutBarriers = cut.barriers();
+        dueAt = firstDueAt();
     }
 
     /** Tells whether this member asks for a cut at the coming barrier. */
@@ -75,7 +86,7 @@ final class Cutter {
     /** Does what is to be done once the loop has moved past a barrier. */
     void afterBarrier(Tally total) {
         if (unrecorded != null && plan.owners()[0] == node.id()) {
-            var request = new CoordinatorCalls.RecordCut(unrecorded);
+            var request = new CoordinatorCalls.RecordCut(unrecorded, pass);
             node.fibers().retry(() -> node.router().callCoordinator(request), _ -> {});
         }
         unrecorded = null;
@@ -106,6 +117,10 @@ final class Cutter {
         lastCutBarriers = cut.barriers();
         long end = node.fibers().now();
         dueAt = end + intervalAfter(end - start);
+    }
+
+    private long firstDueAt() {
+        return node.fibers().now() + intervalAfter(MILLIS_PER_PARTITION * plan.owners().length);
     }
 
     private static long intervalAfter(long cutMillis) {

@@ -6,6 +6,7 @@ import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.ingest.Admission;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Outstanding;
+import dev.windlass.engine.ingest.PassSize;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
@@ -124,6 +125,7 @@ final class OwnedPartitions {
         long sealedBelow = logs.size() < partitions.size()
                 ? 0
                 : logs.stream().mapToLong(InputLog::sealedBelow).reduce(firstOpen, Math::min);
+        long passBytes = PassSize.bytesForPartition(node);
         return new Report.Input(
                 partitions.values().stream().allMatch(Partition::isAccepting),
                 admission.outstanding().report(),
@@ -131,11 +133,15 @@ final class OwnedPartitions {
                 WindowCount.merge(logs.stream()
                         .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
                         .toList()),
+                logs.stream()
+                        .mapToLong(log -> log.backlog().firstLargerThan(passBytes))
+                        .reduce(Long.MAX_VALUE, Math::min),
                 new WindowCount(
                         firstOpen,
                         logs.stream()
                                 .mapToLong(log -> log.backlog().records(firstOpen))
                                 .sum()),
+                admission.holdsFullPass(),
                 logs.stream().mapToLong(log -> log.backlog().lastWindow()).reduce(CarriedState.NO_WINDOW, Math::max),
                 admission.backlogBytes());
     }

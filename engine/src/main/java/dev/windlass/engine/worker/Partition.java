@@ -6,12 +6,12 @@ import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.ingest.Admission;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.log.Journal;
-import dev.windlass.engine.loop.WindowLoop;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.replica.Replica;
 import dev.windlass.engine.state.Version;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +37,10 @@ final class Partition {
     private final long ownedSince;
     private final long openingDelayMillis;
     private final Scope scope;
-    private final Preparer preparer;
+
     private final Side<InputLog> input = new Side<>("input");
     private final Side<StateLog> state = new Side<>("state");
+    private @Nullable Preparer preparer;
 
     /**
      * What the partitions of one node share.
@@ -60,9 +61,9 @@ final class Partition {
                 .count();
         this.openingDelayMillis = Math.max(0, movedBefore - OPENED_AT_ONCE) * OPENING_MILLIS;
         this.scope = node.fibers().newScope();
-        this.preparer = new Preparer(node, number);
+
         scope.spawn(this::runInput);
-        scope.spawn(() -> replica.use(() -> runState(replica, Version.endOf(plan.base()))));
+        scope.spawn(() -> replica.use(() -> runState(replica, plan.base())));
     }
 
     long ownedSince() {
@@ -91,20 +92,16 @@ final class Partition {
         return input.trouble().isEmpty() ? state.trouble() : input.trouble();
     }
 
-    /** Returns this partition's share of the next pass over a window. Both sides must be restored. */
-    WindowLoop.Share share(long window) {
-        return preparer.take(
-                window, input().orElseThrow().backlog(), state().orElseThrow().state());
-    }
-
-    /** Makes all unpublished input wait for a loop again. */
-    void restartPasses() {
-        preparer.restart();
+    /** The input must be restored. */
+    Preparer preparer() {
+        return Objects.requireNonNull(preparer);
     }
 
     void dropPublished() {
-        input().ifPresent(InputLog::dropPublished);
-        preparer.dropThrough(node.view().progress().published());
+        if (input.log != null) {
+            input.log.dropPublished();
+            preparer().dropThrough(node.view().progress().published());
+        }
     }
 
     void close() {
@@ -116,9 +113,10 @@ final class Partition {
             InputLog restored = new InputLog(node, journal, shared.admission(), this::noteInput);
             restored.restore();
             restored.dropPublished();
+            preparer = new Preparer(node, number, restored);
             return restored;
         });
-        scope.spawn(() -> preparer.run(log.backlog(), shared.preparing()));
+        scope.spawn(() -> preparer().run(shared.preparing()));
         keepTidy(() -> shared.heavyWork().hold(log::tidy));
     }
 
@@ -134,7 +132,7 @@ final class Partition {
     }
 
     private void noteInput(long window) {
-        preparer.noteInput();
+        preparer().noteInput();
         if (window < node.view().progress().firstOpen()) {
             shared.onChange().run();
         }

@@ -4,43 +4,51 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
-import dev.windlass.engine.ingest.Backlog;
+import dev.windlass.engine.ingest.InputLog;
+import dev.windlass.engine.ingest.PassInput;
+import dev.windlass.engine.ingest.PassSize;
 import dev.windlass.engine.loop.PartitionLoop;
-import dev.windlass.engine.loop.WindowLoop;
+import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.WindowCount;
-import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.replica.PassMarks;
+import dev.windlass.engine.state.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Hands one partition's input to the loops of its next windows as it is logged, so that less is left to do when they run. */
+/**
+ * Divides one partition's input into passes. It hands the input to the loops of its next windows as it is logged, so that less
+ * is left to do when they run.
+ */
 final class Preparer {
+    private static final Logger LOG = LoggerFactory.getLogger(Preparer.class);
+
     /** A prepared loop takes memory that nobody counts, and sparse history has a million windows waiting. */
     private static final int WINDOWS_AHEAD = 16;
 
     private final NodeContext node;
     private final int partition;
+    private final InputLog log;
     private final Signal work;
-    private final NavigableMap<Long, NextPass> nextPasses = new TreeMap<>();
-
-    /** The first windows with input, and how many records each had when it was last prepared. */
-    private List<WindowCount> prepared = List.of();
-
+    private final NavigableMap<Long, Pass> nextPasses = new TreeMap<>();
     private long droppedThrough = Long.MIN_VALUE;
+
+    /** Until the state is restored, nobody knows which input has been taken. */
+    private boolean knowsTaken;
+
     private boolean mayHaveWork = true;
 
-    /** The loop that will run next in a window, over the batches from {@code firstBatch} on. */
-    private record NextPass(PartitionLoop loop, int pass, int firstBatch) {
-        List<Rows> inputFrom(List<Rows> batches) {
-            return batches.subList(firstBatch, batches.size());
-        }
-    }
+    /** A window's pass of that number. Its loop may have prepared some of its input. */
+    record Pass(int number, PartitionLoop loop, PassInput input) {}
 
-    Preparer(NodeContext node, int partition) {
+    Preparer(NodeContext node, int partition, InputLog log) {
         this.node = node;
         this.partition = partition;
+        this.log = log;
         this.work = new Signal(node.fibers());
     }
 
@@ -49,19 +57,59 @@ final class Preparer {
         work.raise();
     }
 
-    /** Gives away a window's loop, as far as it is prepared, with the input that no earlier pass has had. */
-    WindowLoop.Share take(long window, Backlog backlog, CarriedState state) {
-        List<Rows> batches = backlog.batches(window);
-        NextPass taken = nextPass(window);
-        nextPasses.put(window, newPass(window, taken.pass() + 1, batches.size()));
-        return new WindowLoop.Share(taken.loop(), state, taken.inputFrom(batches));
+    /** Makes all input wait for a loop that a version has not taken. What is prepared of it stays. */
+    void goOnFrom(Version base, PassMarks marks) {
+        nextPasses.entrySet().removeIf(next -> next.getValue().number() != base.passesOver(next.getKey()));
+        int passes = base.passesOver(base.window());
+        if (passes > 0 && base.window() > droppedThrough) {
+            InputMark taken = marks.at(base);
+            nextPasses.computeIfAbsent(base.window(), _ -> newPass(passes, taken));
+            release(taken);
+        }
+        knowsTaken = true;
+        noteInput();
     }
 
-    /** Prepares again, from their start, the windows whose loops were given away and have been rolled back. */
-    void restart() {
-        nextPasses.values().removeIf(next -> next.pass() > 0);
-        prepared = List.of();
-        noteInput();
+    /** Tells whether {@link #take} can do without reading the journal. */
+    boolean holdsInput(long window) {
+        return log.backlog().holdsAllAfter(nextPass(window).input().end());
+    }
+
+    /** Gives away a window's next pass, with as much input as fits. */
+    Pass take(long window) {
+        Pass pass = nextPass(window);
+        long waiting = log.backlog().records(window) - pass.input().start().records();
+        return take(pass, PassSize.of(node, pass.number(), waiting));
+    }
+
+    /** Gives away a window's next pass, with all input that is left. */
+    Pass takeAll(long window) {
+        return take(nextPass(window), PassSize.ALL);
+    }
+
+    /** Returns a loop for a window's next pass into which a cut can be restored. */
+    PartitionLoop emptyLoop(long window) {
+        return newLoop(window, nextPass(window).number());
+    }
+
+    /** Gives away a window's next pass, with such a loop and the very input that it had when it was cut. */
+    Pass takeRestored(long window, PartitionLoop restored) {
+        Pass prepared = nextPass(window);
+        long records = node.fibers().compute(restored::savedRecords);
+        Pass pass = take(
+                new Pass(
+                        prepared.number(),
+                        restored,
+                        new PassInput(prepared.input().start())),
+                PassSize.exactly(records));
+        List<Rows> batches = pass.input().batches();
+        node.fibers().compute(1, () -> restored.restoreLoggedInput(batches));
+        return pass;
+    }
+
+    /** Frees the input that finished passes have taken. */
+    void release(InputMark taken) {
+        log.backlog().releaseThrough(taken);
     }
 
     void dropThrough(long window) {
@@ -73,12 +121,12 @@ final class Preparer {
     }
 
     /** Runs until it is cancelled. {@code cores} keeps the node's preparers from crowding out everything else. */
-    void run(Backlog backlog, Permits cores) {
+    void run(Permits cores) {
         while (true) {
-            work.await(() -> mayHaveWork);
+            work.await(() -> knowsTaken && mayHaveWork);
             cores.hold(() -> {
                 mayHaveWork = false;
-                List<Runnable> tasks = tasksFor(backlog);
+                List<Runnable> tasks = tasks();
                 if (!tasks.isEmpty()) {
                     node.fibers().compute(1, () -> tasks.forEach(Runnable::run));
                 }
@@ -86,20 +134,41 @@ final class Preparer {
         }
     }
 
-    private List<Runnable> tasksFor(Backlog backlog) {
-        List<WindowCount> ahead = backlog.first(WINDOWS_AHEAD);
+    private Pass take(Pass pass, PassSize size) {
+        node.fibers()
+                .retry(
+                        () -> {
+                            log.fill(pass.input(), size);
+                            return pass;
+                        },
+                        failure -> LOG.warn(
+                                "Partition {} cannot read its input yet: {}", partition, failure.getMessage()));
+        InputMark end = pass.input().end();
+        nextPasses.put(end.window(), newPass(pass.number() + 1, end));
+        if (end.records() < log.backlog().records(end.window())) {
+            noteInput();
+        }
+        return pass;
+    }
+
+    /** All windows together get as much input as one pass can take. */
+    private List<Runnable> tasks() {
+        List<WindowCount> ahead = log.backlog().first(WINDOWS_AHEAD);
         List<Runnable> tasks = new ArrayList<>();
+        long room = PassSize.bytesForPartition(node);
         for (WindowCount count : ahead) {
-            if (!prepared.contains(count)) {
-                NextPass next = nextPass(count.window());
-                List<Rows> input = next.inputFrom(backlog.batches(count.window()));
-                tasks.add(() -> prepare(next.loop(), input));
+            Pass next = nextPass(count.window());
+            long before = next.input().records();
+            log.backlog().fill(next.input(), new PassSize(room, 0));
+            room -= next.input().bytes();
+            if (next.input().records() > before) {
+                List<Rows> batches = next.input().batches();
+                tasks.add(() -> prepare(next.loop(), batches));
             }
         }
-        prepared = ahead;
         if (!ahead.isEmpty()) {
             // Input for earlier windows may have pushed prepared ones out.
-            nextPasses.tailMap(ahead.getLast().window(), false).values().removeIf(next -> next.pass() == 0);
+            nextPasses.tailMap(ahead.getLast().window(), false).values().removeIf(next -> next.number() == 0);
         }
         return tasks;
     }
@@ -112,15 +181,16 @@ final class Preparer {
         }
     }
 
-    private NextPass nextPass(long window) {
-        return nextPasses.computeIfAbsent(window, _ -> newPass(window, 0, 0));
+    private Pass nextPass(long window) {
+        return nextPasses.computeIfAbsent(window, _ -> newPass(0, InputMark.startOf(window)));
     }
 
-    private NextPass newPass(long window, int pass, int firstBatch) {
-        return new NextPass(
-                new PartitionLoop(
-                        node.catalog(), window, pass, partition, node.settings().partitions()),
-                pass,
-                firstBatch);
+    private Pass newPass(int number, InputMark start) {
+        return new Pass(number, newLoop(start.window(), number), new PassInput(start));
+    }
+
+    private PartitionLoop newLoop(long window, int pass) {
+        return new PartitionLoop(
+                node.catalog(), window, pass, partition, node.settings().partitions());
     }
 }

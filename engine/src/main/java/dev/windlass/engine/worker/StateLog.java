@@ -7,10 +7,12 @@ import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.protocol.Batch;
+import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.replica.Follow;
 import dev.windlass.engine.replica.MemoryCopy;
+import dev.windlass.engine.replica.PassMarks;
 import dev.windlass.engine.replica.Replica;
 import dev.windlass.engine.replica.StateRecord;
 import dev.windlass.engine.state.CarriedState;
@@ -18,10 +20,10 @@ import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's side of one partition's carried state: it writes the journal from which every {@link Replica} follows.
@@ -64,6 +66,10 @@ final class StateLog {
         return copy.queries();
     }
 
+    PassMarks marks() {
+        return copy.marks();
+    }
+
     Loader loader() {
         return loader;
     }
@@ -84,26 +90,29 @@ final class StateLog {
     void startFrom(long window, Iterable<Supplier<byte[]>> pages) {
         journal.attach(new Attachment.Checkpoint(window - 1), pages, _ -> true);
         copy.startFromCheckpoint(window - 1);
-        var _ = append(window, StateRecord.FORMAT.encode(new StateRecord(Version.endOf(window), 0, List.of())));
+        var _ = append(window, StateRecord.FORMAT.encode(new StateRecord(Version.endOf(window), 0, List.of(), null)));
         node.fibers().compute(1, () -> state.forgetBefore(window - 1));
     }
 
     /** For compute threads. */
     void rollBackTo(Version base) {
-        endsWithAborted |= state.rollBackTo(base);
+        endsWithAborted |= copy.rollBackTo(base);
     }
 
-    /** Returns the record, if one is needed, that makes a batch durable. For compute threads. */
-    Optional<byte[]> encode(Batch batch, List<WindowChanges> windows) {
+    /** Makes a batch durable: its changes, and where in the input it stopped if a later pass may have to know. */
+    void sync(Batch batch, List<WindowChanges> windows, @Nullable InputMark taken) {
         List<WindowChanges> changed =
                 windows.stream().filter(changes -> !changes.isEmpty()).toList();
-        return changed.isEmpty() && !endsWithAborted
-                ? Optional.empty()
-                : Optional.of(StateRecord.FORMAT.encode(new StateRecord(batch.base(), batch.pass(), changed)));
+        if (changed.isEmpty() && taken == null && !endsWithAborted) {
+            return;
+        }
+        StateRecord record = new StateRecord(batch.base(), batch.pass(), changed, taken);
+        byte[] bytes = node.fibers().compute(() -> StateRecord.FORMAT.encode(record));
+        copy.marks().add(record);
+        node.fibers().await(append(batch.lastWindow(), bytes));
     }
 
-    /** Appends what {@link #encode} returned, for a batch that ends with the given window. */
-    CompletableFuture<?> append(long lastWindow, byte[] record) {
+    private CompletableFuture<?> append(long lastWindow, byte[] record) {
         endsWithAborted = false;
         return journal.append(record).thenAccept(span -> copy.note(new Logged(span, record), lastWindow));
     }

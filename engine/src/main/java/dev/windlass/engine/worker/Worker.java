@@ -137,6 +137,7 @@ public final class Worker {
     private Report report() {
         return new Report(
                 incarnation,
+                node.catalog().job().build(),
                 ++reportSequence,
                 view.term(),
                 view.sequence(),

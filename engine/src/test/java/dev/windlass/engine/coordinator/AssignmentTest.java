@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.state.Version;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ class AssignmentTest {
                 1, copiesOfOwned(five, 2, Copy.Warmth.IN_MEMORY).subList(0, 3),
                 3, copiesOfOwned(five, 2, Copy.Warmth.ON_DISK).subList(0, 5)));
 
-        Plan four = new Assignment(five, members(0, 1, 3, 4), Set.of(), copies).next(false, -1, null);
+        Plan four = new Assignment(five, members(0, 1, 3, 4), Set.of(), copies).next(false, Version.EMPTY, null);
 
         assertThat(loads(four)).isEqualTo(Map.of(0, 11L, 1, 11L, 3, 10L, 4, 8L));
     }
@@ -72,7 +73,7 @@ class AssignmentTest {
         Plan five = next(NONE, members(0, 1, 2, 3, 4));
 
         assertThat(new Assignment(five, five.members(), Set.of(4), Copies.NONE)
-                        .next(false, -1, null)
+                        .next(false, Version.EMPTY, null)
                         .owners())
                 .isEqualTo(five.owners());
         assertThat(loads(evenedOut(five, Set.of(4)))).isEqualTo(Map.of(0, 10L, 1, 10L, 2, 10L, 3, 10L));
@@ -113,7 +114,7 @@ class AssignmentTest {
     }
 
     private static Plan next(Plan old, List<Plan.Member> members) {
-        return new Assignment(old, members, Set.of(), Copies.NONE).next(false, -1, null);
+        return new Assignment(old, members, Set.of(), Copies.NONE).next(false, Version.EMPTY, null);
     }
 
     /** Has the takers load what they are asked to, and returns the plan that follows. */
@@ -125,7 +126,7 @@ class AssignmentTest {
                                 Collectors.mapping(
                                         handover -> new Copy(handover.partition(), Copy.Warmth.IN_MEMORY),
                                         Collectors.toList())));
-        return new Assignment(plan, plan.members(), retiring, new Copies(loaded)).next(false, -1, null);
+        return new Assignment(plan, plan.members(), retiring, new Copies(loaded)).next(false, Version.EMPTY, null);
     }
 
     private static List<Copy> copiesOfOwned(Plan plan, int owner, Copy.Warmth warmth) {

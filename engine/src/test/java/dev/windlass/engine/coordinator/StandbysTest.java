@@ -6,6 +6,7 @@ import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.state.Version;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -55,8 +56,8 @@ class StandbysTest {
         Standbys standbys = new Standbys(plan.owners().length);
         Map<Integer, Duties> duties = new HashMap<>(settle(standbys, plan, Map.of()));
         duties.remove(4);
-        Plan without =
-                new Assignment(plan, plan.members().subList(0, 4), Set.of(), copiesOf(duties)).next(false, -1, null);
+        Plan without = new Assignment(plan, plan.members().subList(0, 4), Set.of(), copiesOf(duties))
+                .next(false, Version.EMPTY, null);
 
         standbys.choose(without, nodesOf(without), copiesOf(duties), false);
         assertThat(standbys.unprotected(copiesOf(duties))).isEqualTo(2 * PARTITIONS_PER_NODE);
@@ -88,7 +89,7 @@ class StandbysTest {
         Standbys standbys = new Standbys(three.owners().length);
         Map<Integer, Duties> before = settle(standbys, three, Map.of());
         Plan six = planOf(6, 6);
-        Plan later = new Assignment(six, six.members(), Set.of(), Copies.NONE).next(false, -1, null);
+        Plan later = new Assignment(six, six.members(), Set.of(), Copies.NONE).next(false, Version.EMPTY, null);
 
         assertThat(settle(standbys, later, before).values())
                 .hasSize(6)
@@ -125,6 +126,6 @@ class StandbysTest {
         List<Plan.Member> members = IntStream.range(0, nodes)
                 .mapToObj(node -> new Plan.Member(node, 1))
                 .toList();
-        return new Assignment(none, members, Set.of(), Copies.NONE).next(false, -1, null);
+        return new Assignment(none, members, Set.of(), Copies.NONE).next(false, Version.EMPTY, null);
     }
 }

@@ -7,7 +7,6 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.Schema;
 import dev.windlass.api.TableSpec;
 import dev.windlass.engine.EngineException;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +17,7 @@ class ReplacedJobTest {
         PartitionLoop loop = new PartitionLoop(Catalog.of(JobPlan.of(oneLoop, Map.of())), 7, 0, 0, 1);
         var header = new CutPart.Header(new Position(1, 5, 9, new long[0]), new long[0]);
 
-        assertThatThrownBy(() -> loop.restoreHeader(header, List.of()))
+        assertThatThrownBy(() -> loop.restoreHeader(header))
                 .isInstanceOf(EngineException.class)
                 .hasMessageContaining("Window 7 failed while restoring loop 1");
     }

@@ -26,7 +26,7 @@ record BuildGuard(Loop loop, long build) implements Loop {
                 .map(stage ->
                         stage.withLoop(context -> new BuildGuard(stage.loop().create(context), build)))
                 .toList();
-        return new JobPlan(plan.input(), stages, List.copyOf(declarations));
+        return new JobPlan(plan.input(), stages, List.copyOf(declarations), build);
     }
 
     @Override

@@ -18,9 +18,10 @@ public final class Cluster {
     private final EngineSettings settings;
     private final Tuning tuning;
     private final Workload workload;
-    private final JobPlan plan;
+
     private final Node[] engines;
     private final SimScratch[] scratches;
+    private JobPlan plan;
 
     /** Starts a cluster that runs {@code plan}, which is the workload's own or one that behaves like it. */
     public Cluster(World world, EngineSettings settings, Tuning tuning, Workload workload, JobPlan plan) {
@@ -32,6 +33,11 @@ public final class Cluster {
         this.engines = new Node[settings.nodes()];
         this.scratches = new SimScratch[settings.nodes()];
         nodes().forEach(this::start);
+    }
+
+    /** Gives the nodes that start from now on another build of the job. */
+    public void replaceBuild(long build) {
+        plan = new JobPlan(plan.input(), plan.stages(), plan.declarations(), build);
     }
 
     /** Starts a node, unless it is alive. */

@@ -48,6 +48,7 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
                 .withCutEverySupersteps(world.pick(List.of(1, 3, 1_000)))
                 .withGridFromNodes(world.pick(List.of(2, 100)))
                 .withPassRecordsPerNode(world.pick(List.of(0L, 1L, 100_000L)))
+                .withPassBytes(world.pick(List.of(1L << 7, 1L << 10, 1L << 20)))
                 .withStandbys(world.pick(List.of(Tuning.Standbys.values())));
     }
 

@@ -10,6 +10,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
@@ -26,12 +27,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * An incremental job whose results change if any record is lost or doubled between the passes over a window.
  *
  * <p>Each deposit goes to its key and on through {@code hops} others. Every key on the way adds it to its balance and counts
- * it. That is linear, so the result does not depend on how a window's input is split.
+ * it. That is linear, so the result does not depend on how a window's input is split. Each key's count for the
+ * window goes from pass to pass in a window table.
  */
 public record Relay(int keys, int hops) implements Workload, Job {
     private static final int AMOUNT = 1;
@@ -44,6 +47,8 @@ public record Relay(int keys, int hops) implements Workload, Job {
     private static final ArchiveSpec DEPOSITS = new ArchiveSpec("deposits", 3);
     private static final Aggregate ALL_BALANCES = Aggregate.sum("all balances");
 
+    private static final Aggregate WINDOW_PAYMENTS = Aggregate.sum("payments of the last window with input");
+    private static final Aggregate EARLIER_PAYMENTS = Aggregate.sum("payments before that window");
     private static final List<Query> QUERIES = List.of(
             Listings.of("balance", state -> state.table(BALANCES)),
             Listings.of("rebuilt", Relay::rebuiltFromChanges),
@@ -70,7 +75,7 @@ public record Relay(int keys, int hops) implements Workload, Job {
 
     @Override
     public void define(Dataflow flow) {
-        flow.declare(PAYMENTS, BALANCES, DEPOSITS, ALL_BALANCES);
+        flow.declare(PAYMENTS, BALANCES, DEPOSITS, ALL_BALANCES, WINDOW_PAYMENTS, EARLIER_PAYMENTS);
         QUERIES.forEach(flow::declare);
         flow.source(Sums.TRIPLES).window().iterateIncrementally(Pass::new);
     }
@@ -93,6 +98,7 @@ public record Relay(int keys, int hops) implements Workload, Job {
     public List<String> read(PublishedWindow window) {
         List<String> facts = Listings.read(window, QUERIES);
         facts.add("total " + window.total(ALL_BALANCES));
+        facts.add("payments " + window.total(EARLIER_PAYMENTS) + " and " + window.total(WINDOW_PAYMENTS));
         return facts;
     }
 
@@ -125,11 +131,14 @@ public record Relay(int keys, int hops) implements Workload, Job {
         @Override
         public void step(Superstep step) {
             Table balances = step.table(BALANCES);
+            Table counts = countsOfWindow(step);
             for (Rows batch : step.inbox(PAYMENTS)) {
                 for (int row = 0; row < batch.size(); row++) {
                     int slot = balances.insert(batch.get(row, 0));
                     balances.set(slot, AMOUNT, balances.get(slot, AMOUNT) + batch.get(row, AMOUNT));
                     balances.set(slot, COUNT, balances.get(slot, COUNT) + batch.get(row, COUNT));
+                    int counted = counts.insert(batch.get(row, 0));
+                    counts.set(counted, COUNT, counts.get(counted, COUNT) + batch.get(row, COUNT));
                     if (step.number() <= hops) {
                         step.outbox(PAYMENTS)
                                 .send(nextKey(batch.get(row, 0)), batch.get(row, AMOUNT), batch.get(row, COUNT));
@@ -140,20 +149,35 @@ public record Relay(int keys, int hops) implements Workload, Job {
 
         @Override
         public void finish(Finish finish) {
-            Table balances = finish.table(BALANCES);
-            for (int slot = 0; slot < balances.size(); slot++) {
-                finish.publish(ALL_BALANCES, balances.get(slot, AMOUNT));
-            }
+            finish.publish(ALL_BALANCES, sum(finish.table(BALANCES), AMOUNT));
+            finish.publish(WINDOW_PAYMENTS, sum(countsOfWindow(finish), COUNT));
+            finish.publish(EARLIER_PAYMENTS, sum(finish.tableBefore(BALANCES), COUNT));
             finish.input().forEach(finish.archive(DEPOSITS)::append);
+        }
+
+        private static Table countsOfWindow(LoopPhase phase) {
+            return phase.windowTable("counts", COUNT + 1);
+        }
+
+        private static long sum(TableView table, int field) {
+            return IntStream.range(0, table.size())
+                    .mapToLong(slot -> table.get(slot, field))
+                    .sum();
         }
     }
 
     private final class Balances implements Model {
         private final Map<Long, List<Long>> amounts = new HashMap<>();
         private final List<String> deposits = new ArrayList<>();
+        private long earlierPayments;
+        private long windowPayments;
 
         @Override
         public void apply(long window, Rows records) {
+            if (!records.isEmpty()) {
+                earlierPayments += windowPayments;
+                windowPayments = records.size() * (hops + 1L);
+            }
             for (int row = 0; row < records.size(); row++) {
                 deposits.add(Listings.fact("deposit", records.get(row, 0), records.get(row, 1), records.get(row, 2)));
                 long key = records.get(row, 1);
@@ -177,6 +201,7 @@ public record Relay(int keys, int hops) implements Workload, Job {
                 total += balance;
             }
             facts.add("total " + total);
+            facts.add("payments " + earlierPayments + " and " + windowPayments);
             return facts;
         }
     }

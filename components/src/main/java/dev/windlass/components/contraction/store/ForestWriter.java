@@ -25,7 +25,7 @@ public final class ForestWriter {
 
     public ForestWriter(LoopPhase phase, LoopContext context) {
         partition = context.partition();
-        start = WindowStart.of(phase, context.window());
+        start = new WindowStart(phase);
         accounts = phase.table(Forest.ACCOUNTS);
         labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
         sizes = phase.table(SizeIndex.SIZES);
@@ -89,7 +89,7 @@ public final class ForestWriter {
 
     /** Comes before a root gets groups or a label. The caller ends with {@link #list}. */
     public void beginGrowth(int root) {
-        start.noteGrowing(accounts, root);
+
         unlist(root);
     }
 
@@ -136,12 +136,12 @@ public final class ForestWriter {
 
     private int addFormerRing(int root) {
         long state = accounts.get(root, Forest.STATE);
-        long stateBefore = start.field(accounts, root, Forest.STATE);
+        long stateBefore = start.field(root, Forest.STATE);
         if (state == stateBefore) {
             return formerRings.add(accounts.get(root, Forest.VALUE), state);
         }
         int formerRing = formerRings.add(0, MergeLog.asGrown(state));
-        formerRings.add(start.field(accounts, root, Forest.VALUE), stateBefore);
+        formerRings.add(start.field(root, Forest.VALUE), stateBefore);
         return formerRing;
     }
 

@@ -1,0 +1,66 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.protocol.InputMark;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One partition's input to one pass, as far as it has been gathered. It is a stretch of the window's, in the order of the log. */
+public final class PassInput {
+    private final InputMark start;
+    private final List<Rows> batches = new ArrayList<>();
+    private InputMark end;
+    private long bytes;
+
+    public PassInput(InputMark start) {
+        this.start = start;
+        this.end = start;
+    }
+
+    public InputMark start() {
+        return start;
+    }
+
+    public InputMark end() {
+        return end;
+    }
+
+    public List<Rows> batches() {
+        return List.copyOf(batches);
+    }
+
+    public long records() {
+        return end.records() - start.records();
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    /**
+     * Takes what is new of the window's rows in a journal record, as far as there is room. No earlier rows may be missing.
+     *
+     * @return whether none of them is left over
+     */
+    boolean offer(long position, Rows rows, PassSize size) {
+        int from = position == end.position() ? end.rows() : 0;
+        if (position < end.position() || from == rows.size()) {
+            return true;
+        }
+        long rowBytes = Math.ceilDiv(rows.encodedBytes(), rows.size());
+        long room = Math.max((size.bytes() - bytes) / rowBytes, size.leastRecords() - records());
+        int count = Math.clamp(room, 0, rows.size() - from);
+        if (count > 0) {
+            batches.add(count == rows.size() ? rows : range(rows, from, from + count));
+            bytes += count * rowBytes;
+            end = new InputMark(end.window(), position, from + count, end.records() + count);
+        }
+        return from + count == rows.size();
+    }
+
+    private static Rows range(Rows rows, int from, int to) {
+        Rows range = new Rows(rows.width(), to - from);
+        range.addRange(rows, from, to);
+        return range;
+    }
+}

@@ -1,0 +1,111 @@
+package dev.windlass.engine.state;
+
+import dev.windlass.api.Table;
+import dev.windlass.engine.page.PageLog;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The tables that are empty at the start of each window. Their changes are logged with those of the other tables. Images and
+ * checkpoints are of finished windows, and so leave them out.
+ */
+final class WindowTables implements Part {
+    /** Sets their changes apart from those of declared tables. Part of the stored format. */
+    private static final String PREFIX = "\0";
+
+    /** Taking this many rows out costs about as much as clearing the pages of a new table. */
+    private static final int MAX_ROWS_TO_REUSE = 1_000;
+
+    private final int partition;
+    private final PagePool pool;
+    private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
+    private Version current = Version.EMPTY;
+
+    WindowTables(int partition, PagePool pool) {
+        this.partition = partition;
+        this.pool = pool;
+    }
+
+    static boolean includes(WindowChanges.TableChanges changes) {
+        return changes.name().startsWith(PREFIX);
+    }
+
+    Table table(String name, int width) {
+        return open(PREFIX + name, width);
+    }
+
+    Stream<WindowChanges.TableChanges> changes() {
+        return tables.values().stream().flatMap(table -> table.changes().stream());
+    }
+
+    void apply(WindowChanges.TableChanges changes) {
+        open(changes.name(), changes.added().width()).apply(changes);
+    }
+
+    @Override
+    public void begin(Version version) {
+        if (version.window() != current.window()) {
+            tables.values().removeIf(table -> !emptyForReuse(table));
+        }
+        current = version;
+        tables.values().forEach(table -> table.begin(version));
+    }
+
+    @Override
+    public void rollBackTo(Version version) {
+        current = version;
+        tables.values().forEach(table -> table.rollBackTo(version));
+    }
+
+    @Override
+    public void forgetBefore(Version version) {}
+
+    @Override
+    public boolean spill() {
+        return false;
+    }
+
+    @Override
+    public long contentBytes() {
+        return 0;
+    }
+
+    @Override
+    public void close() {
+        tables.values().forEach(VersionedTable::close);
+        tables.clear();
+    }
+
+    private VersionedTable open(String storedName, int width) {
+        VersionedTable table = tables.get(storedName);
+        if (table != null && table.width() == width) {
+            return table;
+        }
+        // An empty one may be left from another build of the job.
+        if (table != null && table.size() > 0) {
+            throw new IllegalArgumentException("The window table '" + storedName.substring(PREFIX.length()) + "' has "
+                    + table.width() + " fields, and not " + width);
+        }
+        PageLog oldValues = new PageLog(pool, Folder.NONE, "", () -> {});
+        VersionedTable created = new VersionedTable(storedName, new PagedRows(pool, width), partition, pool, oldValues);
+        created.begin(current);
+        tables.put(storedName, created);
+        if (table != null) {
+            table.close();
+        }
+        return created;
+    }
+
+    /** Empties a small table and closes a large one. Tells whether it is still open. */
+    private static boolean emptyForReuse(VersionedTable table) {
+        if (table.size() > MAX_ROWS_TO_REUSE) {
+            table.close();
+            return false;
+        }
+        table.rollBackTo(Version.EMPTY);
+        return true;
+    }
+}
