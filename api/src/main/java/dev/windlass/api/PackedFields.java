@@ -3,114 +3,48 @@ package dev.windlass.api;
 import java.nio.ByteBuffer;
 
 /**
- * Stores the fields of rows by column, without the high bits of each half that are the same all the way down. Times,
- * addresses and counts lose most of theirs. The layout is part of the stored formats.
- *
- * <p>A column is its first value, a mask of the bits that vary, and then longs that hold each value's difference from the
- * first, lowest bits first. The loops over values call nothing, because a restore runs them before they are optimised.
+ * Stores the fields of rows by column, each after a byte that says how: as a {@link FixedWidthColumn} or a {@link DeltaColumn},
+ * whichever is shorter. The layout is part of the stored formats.
  */
 final class PackedFields {
-    private static final int HEADER_WORDS = 2;
+    /** Flags often live in a field's top bits, so both kinds of column rotate those to the bottom. */
+    static final int FLAG_BITS = 2;
 
-    /** Flags often live in a field's top bits, so those are rotated to the bottom. */
-    private static final int FLAG_BITS = 2;
-
-    private static final long LOW_HALF = 0xffff_ffffL;
+    private static final byte FIXED_WIDTH = 0;
+    private static final byte DELTA = 1;
 
     private PackedFields() {}
 
     static long bytes(long[] fields, int width, int rows) {
-        long words = 0;
+        long bytes = 0;
         for (int column = 0; column < width; column++) {
-            words += HEADER_WORDS + words(rows, varyingBits(fields, column, width, rows));
+            bytes += 1
+                    + Math.min(
+                            FixedWidthColumn.bytes(fields, column, width, rows),
+                            DeltaColumn.bytes(fields, column, width, rows));
         }
-        return words * Long.BYTES;
+        return bytes;
     }
 
     static void write(long[] fields, int width, int rows, ByteBuffer out) {
-        long[] words = newWords(rows);
         for (int column = 0; column < width; column++) {
-            long mask = varyingBits(fields, column, width, rows);
-            int count = words(rows, mask);
-            pack(fields, column, width, rows, mask, words);
-            out.putLong(fields[column]).putLong(mask).asLongBuffer().put(words, 0, count);
-            out.position(out.position() + count * Long.BYTES);
-        }
-    }
-
-    static void read(ByteBuffer in, long[] fields, int width, int rows) {
-        long[] words = newWords(rows);
-        for (int column = 0; column < width; column++) {
-            fields[column] = in.getLong();
-            long mask = in.getLong();
-            int count = words(rows, mask);
-            in.asLongBuffer().get(words, 0, count);
-            in.position(in.position() + count * Long.BYTES);
-            unpack(words, mask, fields, column, width, rows);
-        }
-    }
-
-    private static void pack(long[] fields, int column, int width, int rows, long mask, long[] words) {
-        long first = fields[column];
-        int lowBits = bitLength(mask & LOW_HALF);
-        int bits = valueBits(mask);
-        long pending = 0;
-        int pendingBits = 0;
-        int word = 0;
-        for (int at = column; at < rows * width; at += width) {
-            long difference = first ^ fields[at];
-            long rotated = difference << FLAG_BITS | difference >>> (Long.SIZE - FLAG_BITS);
-            long value = (rotated >>> Integer.SIZE) << lowBits | (rotated & LOW_HALF);
-            pending |= value << pendingBits;
-            if (pendingBits + bits >= Long.SIZE) {
-                words[word++] = pending;
-                pending = (value >>> 1) >>> (Long.SIZE - 1 - pendingBits);
+            long deltaBytes = DeltaColumn.bytes(fields, column, width, rows);
+            if (deltaBytes < FixedWidthColumn.bytes(fields, column, width, rows)) {
+                DeltaColumn.write(fields, column, width, rows, deltaBytes, out.put(DELTA));
+            } else {
+                FixedWidthColumn.write(fields, column, width, rows, out.put(FIXED_WIDTH));
             }
-            pendingBits = (pendingBits + bits) % Long.SIZE;
-        }
-        words[word] = pending;
-    }
-
-    /** The column's first field must be in place. */
-    private static void unpack(long[] words, long mask, long[] fields, int column, int width, int rows) {
-        long first = fields[column];
-        int lowBits = bitLength(mask & LOW_HALF);
-        long lowMask = (1L << lowBits) - 1;
-        int bits = valueBits(mask);
-        long position = 0;
-        for (int at = column; at < rows * width; at += width) {
-            int word = (int) (position >>> 6);
-            int shift = (int) position & (Long.SIZE - 1);
-            long value = words[word] >>> shift | (words[word + 1] << 1) << (Long.SIZE - 1 - shift);
-            long rotated = ((value >>> lowBits) << Integer.SIZE | (value & lowMask)) & mask;
-            fields[at] = first ^ (rotated >>> FLAG_BITS | rotated << (Long.SIZE - FLAG_BITS));
-            position += bits;
         }
     }
 
-    private static long varyingBits(long[] fields, int column, int width, int rows) {
-        long first = fields[column];
-        long varying = 0;
-        for (int at = column; at < rows * width; at += width) {
-            varying |= first ^ fields[at];
+    /** Without {@code kindsGiven}, it reads what release 0.2.0 stored: columns of fixed width, with nothing between them. */
+    static void read(ByteBuffer in, long[] fields, int width, int rows, boolean kindsGiven) {
+        for (int column = 0; column < width; column++) {
+            if (kindsGiven && in.get() == DELTA) {
+                DeltaColumn.read(in, fields, column, width, rows);
+            } else {
+                FixedWidthColumn.read(in, fields, column, width, rows);
+            }
         }
-        return Long.rotateLeft(varying, FLAG_BITS);
-    }
-
-    /** Has room for any column, and for the word after it, which the loops touch. */
-    private static long[] newWords(int rows) {
-        return new long[rows + 1];
-    }
-
-    private static int words(int rows, long mask) {
-        return (int) Math.ceilDiv((long) rows * valueBits(mask), Long.SIZE);
-    }
-
-    private static int valueBits(long mask) {
-        return bitLength(mask & LOW_HALF) + bitLength(mask >>> Integer.SIZE);
-    }
-
-    private static int bitLength(long value) {
-        return Long.SIZE - Long.numberOfLeadingZeros(value);
     }
 }

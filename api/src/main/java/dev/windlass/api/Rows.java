@@ -223,13 +223,14 @@ public final class Rows implements RowView {
                 : encodedBytes() - (long) size * width * Long.BYTES + PackedFields.bytes(fields, width, size);
     }
 
-    /** Like {@link #writeTo}, but leaves out the bits of each field that all rows share. */
+    /** Like {@link #writeTo}, but leaves out the bits of each field that it shares with other rows. */
     public void writePackedTo(ByteBuffer out) {
         if (size < MIN_PACKED_ROWS) {
             writeTo(out);
             return;
         }
-        out.putInt(-width).putInt(size).putInt(endCount).putInt(byteCount);
+        // A negative width says that the fields are packed, and a negative size that each column says how.
+        out.putInt(-width).putInt(-size).putInt(endCount).putInt(byteCount);
         PackedFields.write(fields, width, size, out);
         writeBytesTo(out);
     }
@@ -238,12 +239,13 @@ public final class Rows implements RowView {
     public static Rows readFrom(ByteBuffer in) {
         int signedWidth = in.getInt();
         Rows rows = new Rows(Math.abs(signedWidth));
-        rows.size = in.getInt();
+        int signedSize = in.getInt();
+        rows.size = Math.abs(signedSize);
         rows.endCount = in.getInt();
         rows.byteCount = in.getInt();
         rows.fields = new long[rows.size * rows.width];
         if (signedWidth < 0) {
-            PackedFields.read(in, rows.fields, rows.width, rows.size);
+            PackedFields.read(in, rows.fields, rows.width, rows.size, signedSize < 0);
         } else {
             in.asLongBuffer().get(rows.fields);
             in.position(in.position() + rows.fields.length * Long.BYTES);

@@ -30,23 +30,37 @@ class RowsTest {
 
     @Test
     void aFlaggedAddressTakesThirtyBitsAndAConstantNone() {
+        SplittableRandom random = new SplittableRandom(1);
         Rows rows = new Rows(2);
         for (int row = 0; row < 10_000; row++) {
-            rows.add(Keys.address(row % 40, row * 100) | (long) row << 63, 7);
+            rows.add(Keys.address(random.nextInt(40), random.nextInt(1_000_000)) | random.nextLong(2) << 63, 7);
         }
 
         assertThat(rows.packedBytes()).isBetween(37_500L, 37_600L);
+    }
+
+    @Test
+    void twoInterleavedCountersTakeLittleMoreThanTwoBytesEach() {
+        Rows rows = new Rows(1);
+        for (int row = 0; row < 10_000; row++) {
+            rows.add(row % 2 == 0 ? Keys.address(3, row) : Keys.mix(1) + row);
+        }
+
+        assertThat(rows.packedBytes()).isBetween(20_000L, 21_000L);
     }
 
     private static Rows randomRows(SplittableRandom random, int size, boolean withBytes) {
         long[] masks = {0, -1, 1L << random.nextInt(64), -1L >>> random.nextInt(64), -1L << random.nextInt(64), 0};
         masks[5] = Keys.address(-1 >>> random.nextInt(32), -1 >>> random.nextInt(32));
         long shared = random.nextLong();
+        double repeats = random.nextBoolean() ? 0 : random.nextDouble();
         Rows rows = new Rows(masks.length);
         for (int row = 0; row < size; row++) {
             rows.add();
             for (int field = 0; field < masks.length; field++) {
-                rows.set(row, field, shared ^ (random.nextLong() & masks[field]));
+                long earlier = row < 2 ? shared : rows.get(row - 1 - random.nextInt(2), field);
+                long drawn = shared ^ (random.nextLong() & masks[field]);
+                rows.set(row, field, random.nextDouble() < repeats ? earlier + random.nextInt(3) : drawn);
             }
             rows.appendBytes(new byte[] {(byte) row, 2}, 0, withBytes ? random.nextInt(3) : 0);
         }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * its own records while others use nothing but the state.
  */
 public final class MemoryCopy {
+    private static final long UNMEASURED = -1;
+
     private final CarriedState state;
     private final QueryQueue queries;
     private final Extents extents = new Extents();
@@ -36,6 +38,12 @@ public final class MemoryCopy {
 
     private long settledBytes;
     private long checkpoint = Anchor.NO_CHECKPOINT;
+
+    /** About how large a checkpoint would be now, and how large the last one is. */
+    private volatile long contentBytes;
+
+    private long checkpointBytes;
+
     private volatile long published = CarriedState.NO_WINDOW;
 
     /**
@@ -47,7 +55,8 @@ public final class MemoryCopy {
     private record Unsettled(long lastWindow, Anchor anchor, long bytes) {}
 
     /** What an image says of the journal. */
-    record Standing(Anchor anchor, long checkpoint, long expiredBytes, List<Extents.Extent> extents) {}
+    record Standing(
+            Anchor anchor, long checkpoint, long checkpointBytes, long expiredBytes, List<Extents.Extent> extents) {}
 
     MemoryCopy(CarriedState state, QueryQueue queries) {
         this.state = state;
@@ -92,8 +101,19 @@ public final class MemoryCopy {
     public void noteCheckpoint(long window) {
         if (window != checkpoint) {
             checkpoint = window;
+            extents.expireThrough(window);
             extents.markCompacted();
+            checkpointBytes = UNMEASURED;
         }
+    }
+
+    /**
+     * Tells whether the checkpoint and the expired records have grown to twice what a new checkpoint would take. State that only
+     * grows is so never rewritten.
+     */
+    public boolean isWorthCompacting(long segmentBytes) {
+        return checkpointBytes != UNMEASURED
+                && extents.isWorthCompacting(2 * contentBytes - checkpointBytes, segmentBytes);
     }
 
     /** Notes that a window is published. The state must hold all of its changes. */
@@ -120,6 +140,11 @@ public final class MemoryCopy {
         return state.rollBackTo(version) || tookInput;
     }
 
+    void measure() {
+        contentBytes = state.contentBytes();
+        checkpointBytes = checkpointBytes == UNMEASURED ? contentBytes : checkpointBytes;
+    }
+
     Anchor end() {
         return end;
     }
@@ -137,6 +162,7 @@ public final class MemoryCopy {
         return new Standing(
                 settled,
                 checkpoint,
+                checkpointBytes,
                 extents.expiredBytes(),
                 extents.all().stream()
                         .filter(extent -> extent.window() <= published)
@@ -148,6 +174,7 @@ public final class MemoryCopy {
         startFrom(window, floor, standing.anchor());
         published = window;
         checkpoint = standing.checkpoint();
+        checkpointBytes = standing.checkpointBytes();
         extents.addExpired(standing.expiredBytes());
         standing.extents().forEach(extents::add);
     }
@@ -155,7 +182,7 @@ public final class MemoryCopy {
     /** Goes on from state that has been filled with a checkpoint. */
     public void startFromCheckpoint(long window) {
         startFrom(window, window, new Anchor.Start(window));
-        checkpoint = window;
+        noteCheckpoint(window);
     }
 
     /** Takes in the journal's next record. */

@@ -57,7 +57,6 @@ public final class Replica {
     private boolean extendingTail;
 
     private long lastImageTry = CarriedState.NO_WINDOW;
-    private long contentBytes;
 
     Replica(NodeContext node, int partition) {
         this.node = node;
@@ -146,14 +145,9 @@ public final class Replica {
         fibers.compute(1, () -> {
             onDisk(() -> copy.state().forgetBefore(horizon));
             spill(copy);
-            contentBytes = copy.state().contentBytes();
+            copy.measure();
         });
         copy.notePublished(published);
-    }
-
-    /** Returns about how large a checkpoint would be, as of the last {@link #settle}. */
-    public long contentBytes() {
-        return contentBytes;
     }
 
     /** Tells whether a new image would save a restore enough. If the state is not in memory, this is a guess. */

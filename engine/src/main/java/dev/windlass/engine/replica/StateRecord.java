@@ -27,7 +27,7 @@ public record StateRecord(
 
     /** The format of each page of a checkpoint, which stands in for the records about the windows up to its own. */
     public static final StoredFormat<WindowChanges> CHECKPOINT_PAGE =
-            new StoredFormat<>("state checkpoint", WindowChanges.class, 2).orPrevious();
+            new StoredFormat<>("state checkpoint", WindowChanges.class, 3).orEarlier();
 
     /** As releases up to 0.2.0 stored it. They kept all of a window's passes or none. */
     record Format2(long after, List<WindowChanges> windows) {

@@ -25,9 +25,13 @@ public record StoredFormat<T>(String description, Class<T> type, int version, Ma
         return new StoredFormat<>(description, type, version, Map.copyOf(all));
     }
 
-    /** Returns a format that also reads the version before it, whose bytes were a special case of its own. */
-    public StoredFormat<T> orPrevious() {
-        return orOlder(new StoredFormat<>(description, type, version - 1), Function.identity());
+    /** Returns a format that also reads every version before it, whose bytes were a special case of its own. */
+    public StoredFormat<T> orEarlier() {
+        StoredFormat<T> all = this;
+        for (int earlier = 1; earlier < version; earlier++) {
+            all = all.orOlder(new StoredFormat<>(description, type, earlier), Function.identity());
+        }
+        return all;
     }
 
     public byte[] encode(T value) {

@@ -142,7 +142,7 @@ final class StateLog {
     void tidy(Permits heavyWork) {
         long published = node.view().progress().published();
         replica.settle(published);
-        if (isWorthCompacting()) {
+        if (copy.isWorthCompacting(node.tuning().segmentBytes())) {
             heavyWork.hold(this::writeCheckpoint);
         }
         if (replica.wantsImage(journal.view(), published)) {
@@ -150,12 +150,6 @@ final class StateLog {
         }
         journal.detach(attachment -> attachment instanceof Attachment.Cut cut && cut.window() <= published);
         journal.collectGarbage();
-    }
-
-    /** State that only grows is never rewritten: its records are no larger than a checkpoint would be. */
-    private boolean isWorthCompacting() {
-        return copy.extents()
-                .isWorthCompacting(replica.contentBytes(), node.tuning().segmentBytes());
     }
 
     private void writeCheckpoint() {
