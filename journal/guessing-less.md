@@ -39,9 +39,16 @@ over HTTP the same text is an account of its own. `0` and `-1` are common placeh
 
 ## Small numbers as times
 
-0.2.0 read them as milliseconds, as HTTP does. An exception for the exact header `src,dst,time` was tempting, since our own
-exports have it. But it is also the header that anyone would write above relative seconds, and `ingest` cannot be undone. Exports
-of real times are Unix times and need no option. `components` goes on without the unit, because its labels do not depend on it.
+0.2.0 read them as milliseconds, as HTTP does, and so put twenty years of relative seconds into one week.
+
+| Option | Result |
+|---|---|
+| Always ask for the unit | Tried first, since anyone might write `src,dst,time` above relative seconds. But our own export of a replay from time 0 could not be ingested, and `run bfs` with `--window` stopped at a file's weights. |
+| Milliseconds for any whole number in the columns `src,dst,time` | It would change, in silence, the reading of 0.2.0's seconds from 1973 to 1980. |
+| Milliseconds in those columns under 100,000,000, where 0.2.0 and HTTP agree (kept) | A longer replay's export needs `--time-unit ms`. From 3.6 to 47 days its times cannot be told from Unix seconds. |
+
+A unit is not needed where it changes nothing. `components` goes on without it, because its labels do not depend on times. So does
+`run`, while the job reads no times and the numbers stay in the first window even as seconds.
 
 A sibling turned up here: a column named `time_milliseconds` was read as seconds, because its name ends in "seconds".
 
@@ -54,16 +61,20 @@ bytes after the last member. The test cuts a second member at every length.
 
 ## Size
 
-With the new checks the package first had 3,237 lines against 0.2.0's 3,100. It now has 2,922, but 160 of the saving only moved: the
-`components` command went to the package of `run`. The rest came from removing duplicates.
+With the new checks the package first had 3,237 lines against 0.2.0's 3,100. It now has about 3,020, and 160 lines only moved: the
+`components` command went to the package of `run`. So guessing less did not make it smaller. A stop needs the same evidence as the
+guess that it replaces, and a message too. What is left to cut is either a form that the manual promises, or speed: the parallel
+sections, the external sort and the two readers of times from bytes.
 
 A job's records had their own loop, their own sort in the heap, and a second conversion after the sort; now all
 files go through the same sections and the same sort. A cache of parsed hours gave way to reading ISO digits directly. Rules for
-code fences, for thousands marks in times, for titles with no header and for spreadsheet days went too: each of those now gets a
-refusal or a stop that names the line.
+thousands marks in times and for spreadsheet days went too: each of those now gets a refusal or a stop that names the line. Those for
+code fences and one-value titles went and came back, because refusing a line that cannot be a link gained the user nothing.
 
 The checks cost time. On four shared cores, `components` took 2.5 s against 2.0 s for 4 million rows of integers, and 2.7 s against
 2.4 s for 3 million with text ids and dates. Ids with no digit are the worst case, 3.0 s against 2.0 s for 2 million rows, since
-each such row could be a header. One pattern for all placeholders was slower still, and became a set of words.
+each such row could be a header. One pattern for all placeholders was slower still, and became a set of words. Such a row is now
+first searched as a whole for a word that a header must hold. In profiles of the first two files, reading then took no more samples
+than in 0.2.0 (68 against 119, and 109 against 131). The command's remaining extra time is in the loop: paged state and earliest links.
 
 Six samples saved again in 243 ways, as spreadsheets and people do, showed no silent misread.

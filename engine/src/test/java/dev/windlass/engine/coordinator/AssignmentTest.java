@@ -56,6 +56,24 @@ class AssignmentTest {
     }
 
     @Test
+    void aHandoverNeverMakesWindowsWaitForARestore() {
+        Plan five = next(NONE, members(0, 1, 2, 3, 4));
+        Plan back = next(next(five, members(0, 1, 3, 4)), five.members());
+
+        for (Copy.Warmth warmth : List.of(Copy.Warmth.STORED, Copy.Warmth.ON_DISK)) {
+            Copies copies = new Copies(Map.of(2, copiesOfOwned(five, 2, warmth)));
+            assertThat(new Assignment(back, back.members(), Set.of(), copies)
+                            .next(false, Version.EMPTY, null)
+                            .owners())
+                    .isEqualTo(back.owners());
+        }
+        Copies three = new Copies(
+                Map.of(2, copiesOfOwned(five, 2, Copy.Warmth.IN_MEMORY).subList(0, 3)));
+        assertThat(loads(new Assignment(back, back.members(), Set.of(), three).next(false, Version.EMPTY, null)))
+                .containsEntry(2, 3L);
+    }
+
+    @Test
     void aLostPartitionGoesToItsWarmestCopy() {
         Plan five = next(NONE, members(0, 1, 2, 3, 4));
         Copies copies = new Copies(Map.of(

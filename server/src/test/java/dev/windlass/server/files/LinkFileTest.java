@@ -79,6 +79,7 @@ class LinkFileTest {
 
         assertThat(reading.links()).isEqualTo(LINKS);
         assertThat(reading.told()).contains("3 accepted, 0 refused").doesNotContain("warning");
+        assertThat(Reading.timed(text).links()).isEqualTo(LINKS);
     }
 
     static Stream<Arguments> stopsWithTheCause() {

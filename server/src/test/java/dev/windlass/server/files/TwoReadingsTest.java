@@ -49,6 +49,7 @@ class TwoReadingsTest {
             src;dst/1,2E+15;2                  | reformatted                 | --literal-ids               | 1,2E+15-2
             src,dst/1e+05,2                    | reformatted                 | --allow-id 1e+05            | 1e+05-2
             src;dst/1,000;2                    | reformatted                 | --literal-ids               | 1,000-2
+            src,dst/1,\uff12                   | reformatted                 | --literal-ids               | 1-\uff12
             {"src": 1, "dst": 2.0}             | reformatted                 | --literal-ids               | 1-2.0
             """)
     void stopsUntilAnOptionSettlesIt(String lines, String cause, String options, String links) throws IOException {
