@@ -25,13 +25,20 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One partition's input: its journal, and the verdicts and backlog that follow from it. */
 public final class InputLog {
+    private static final Logger LOG = LoggerFactory.getLogger(InputLog.class);
+
     /** Keys are kept a little longer than promised, because a verdict is decided before a client hears it. */
     private static final int KEY_SLACK_DIVISOR = 16;
 
     private static final long PAGE_BYTES = 1 << 20;
+
+    /** A new owner reads all that follows the checkpoint before it accepts input. Two megabytes take tens of milliseconds. */
+    private static final int CHECKPOINTS_PER_SEGMENT = 8;
 
     private final NodeContext node;
     private final Journal journal;
@@ -59,7 +66,8 @@ public final class InputLog {
      * Reads the last checkpoint, the records after it, and any earlier ones whose windows are not published. Of the window that
      * passes may have taken from, it needs only the count, and holds no more than one pass's input.
      */
-    public void restore() {
+    public void restore(int partition) {
+        long start = node.fibers().now();
         InputCheckpoint checkpoint = restoreCheckpoint();
         dropPublished();
         long next = published() + 1;
@@ -81,6 +89,12 @@ public final class InputLog {
             backlog.releaseDownTo(next, PassSize.bytesForPartition(node));
             return true;
         });
+        LOG.info(
+                "The input of partition {} is restored: {} KiB of its checkpoint and {} KiB after it, in {} ms",
+                partition,
+                checkpointBytes >> 10,
+                bytesSinceCheckpoint >> 10,
+                node.fibers().now() - start);
     }
 
     /** Adds to a pass's input as far as there is room. What has been released is read from the journal. */
@@ -168,7 +182,7 @@ public final class InputLog {
         decisions.expire(keyMillis + keyMillis / KEY_SLACK_DIVISOR, published());
         long segmentBytes = node.tuning().segmentBytes();
         if (extents.isWorthCompacting(checkpointBytes, segmentBytes)
-                || bytesSinceCheckpoint > Math.max(segmentBytes, 2 * checkpointBytes)) {
+                || bytesSinceCheckpoint > Math.max(segmentBytes / CHECKPOINTS_PER_SEGMENT, 2 * checkpointBytes)) {
             InputCheckpoint checkpoint =
                     index.checkpoint(journal.end(), decisions.all(), backlog.first(Batch.MAX_WINDOWS));
             long covered = bytesSinceCheckpoint;

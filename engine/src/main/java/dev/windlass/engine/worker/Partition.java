@@ -111,7 +111,7 @@ final class Partition {
     private void runInput() {
         InputLog log = input.restore(journal -> {
             InputLog restored = new InputLog(node, journal, shared.admission(), this::noteInput);
-            restored.restore();
+            restored.restore(number);
             restored.dropPublished();
             preparer = new Preparer(node, number, restored);
             return restored;
