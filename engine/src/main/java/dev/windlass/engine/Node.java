@@ -57,6 +57,14 @@ public final class Node implements Engine {
         return backups;
     }
 
+    /** Comes before a planned end of the process, so that reads need not wait for a failover. It gives up after the limit. */
+    public void handOver(Duration limit) {
+        fibers.enter(() -> {
+            worker.handOver(limit.toMillis());
+            return true;
+        });
+    }
+
     @Override
     public Verdict submit(Submission submission) {
         Rows records = submission.records();

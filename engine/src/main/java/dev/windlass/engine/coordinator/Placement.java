@@ -5,9 +5,12 @@ import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the next plan while the present one runs: it keeps standbys in place, and warms the takers of handovers. */
@@ -43,7 +46,11 @@ final class Placement {
 
     /** Returns the way to go on from a plan with these members. */
     Assignment assignment(Plan plan, List<Plan.Member> members) {
-        return new Assignment(plan, members, roster.lineup().retiring(), Copies.reportedTo(roster));
+        Set<Integer> leaving = new HashSet<>(roster.lineup().retiring());
+        roster.nodes()
+                .filter(other -> roster.live(other).filter(Report::leaving).isPresent())
+                .forEach(leaving::add);
+        return new Assignment(plan, members, leaving, Copies.reportedTo(roster));
     }
 
     /** Brings the duties up to date with the stored plan and the latest reports. */
@@ -69,7 +76,8 @@ final class Placement {
         boolean nobodyReturns =
                 plan.members().size() == roster.lineup().count() || sinceLoss.hasReached(WAIT_FOR_RETURN_MILLIS);
         Copies copies = assignment.copies();
-        standbys.choose(plan, wanted ? assignment.workers() : List.of(), copies, nobodyReturns && handovers.isEmpty());
+        standbys.choose(
+                plan, wanted ? candidates(plan, copies) : List.of(), copies, nobodyReturns && handovers.isEmpty());
         duties = standbys.duties(plan, handovers, copies, wanted);
         unprotected = wanted && assignment.workers().size() > 1 ? standbys.unprotected(copies) : 0;
     }
@@ -92,6 +100,11 @@ final class Placement {
                 && someReady.isRunning()
                 && ((allReady && lull) || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
                 && roster.all(plan, report -> report.loop().ready());
+    }
+
+    /** A node that only restarts stays a standby, since it will be back with its copies. */
+    private List<Integer> candidates(Plan plan, Copies copies) {
+        return new Assignment(plan, plan.members(), roster.lineup().retiring(), copies).workers();
     }
 
     private boolean isReviewed(Plan plan) {

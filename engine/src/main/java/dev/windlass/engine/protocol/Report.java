@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch of the plan to which {@code input} and {@code loop} refer
  * @param unreachable the nodes that it needs and cannot reach
  * @param replicas the partitions of whose state it has a copy
+ * @param leaving whether its process is about to end, and wants to hand its partitions over first
  * @param standardWorkMillis how long it has lately taken for work that is the same on every node
  * @param trouble why a partition cannot use its journals, or nothing
  */
@@ -31,6 +32,7 @@ public record Report(
         int[] unreachable,
         Ledgers.Copies copies,
         List<Copy> replicas,
+        boolean leaving,
         long standardWorkMillis,
         String trouble)
         implements Message {

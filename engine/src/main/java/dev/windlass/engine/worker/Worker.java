@@ -34,6 +34,7 @@ public final class Worker {
     private long reportSequence;
     private boolean mayHaveNews;
     private boolean reportWanted;
+    private boolean leaving;
 
     public Worker(NodeContext node) {
         this.node = node;
@@ -64,6 +65,12 @@ public final class Worker {
     /** Returns a partition's queue, if it can answer now about a window that was published by an epoch. */
     public Optional<QueryQueue> queriesOf(int partition, long epoch, long window) {
         return partitions.queriesOf(partition, epoch, window);
+    }
+
+    /** Has other nodes take this one's partitions, and waits until they have, for as long as there are any and the limit allows. */
+    public void handOver(long limitMillis) {
+        leaving = true;
+        changed.await(() -> partitions.all().isEmpty() || view.plan().members().size() == 1, limitMillis);
     }
 
     private void follow(int sender, Directive directive) {
@@ -148,6 +155,7 @@ public final class Worker {
                 node.rpc().unreachableNodes(),
                 node.platform().ledgers().copies(),
                 partitions.replicas().report(),
+                leaving,
                 pace.standardWorkMillis(),
                 partitions.trouble());
     }

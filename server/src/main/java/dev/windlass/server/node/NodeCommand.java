@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.cluster.ClusterPlatform;
+import dev.windlass.cluster.Departure;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeTls;
@@ -53,6 +54,9 @@ import picocli.CommandLine.Option;
 public final class NodeCommand implements Callable<Integer> {
     /** Lets a node that is leaving answer the call that told it so. */
     private static final Duration FAREWELL = Duration.ofMillis(500);
+
+    /** Covers loading the partitions elsewhere, and waiting for a moment between two windows. */
+    private static final Duration LONGEST_HANDOVER = Duration.ofMinutes(1);
 
     /** The engine's control code runs on virtual threads, which must not all wait for one carrier on a small machine. */
     private static final int MIN_CARRIERS = 4;
@@ -129,6 +133,8 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     private SettingsOptions options = new SettingsOptions();
 
+    private volatile @Nullable Node engine;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         NodeConfig plain = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
@@ -180,6 +186,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .withStandbys(standbys)
                 .withCutEverySupersteps(cutEverySupersteps);
         Node node = Node.start(id, engineSettings, tuning, plan, platform);
+        engine = node;
         backend.attach(node.backups());
         backend.attach(Resizer.start(config, cluster.nodeRegister(), node::status));
         backend.attach(node);
@@ -203,6 +210,10 @@ public final class NodeCommand implements Callable<Integer> {
                             LoggerFactory.getLogger(NodeCommand.class).warn(message);
                             if (log != null) {
                                 console.println("windlass: " + message);
+                            }
+                            Node running = engine;
+                            if (running != null && departure.exitStatus() == Departure.START_AGAIN) {
+                                running.handOver(LONGEST_HANDOVER);
                             }
                             Runtime.getRuntime().halt(departure.exitStatus());
                         },

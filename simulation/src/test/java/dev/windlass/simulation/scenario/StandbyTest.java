@@ -9,9 +9,11 @@ import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.world.NodeProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +138,26 @@ class StandbyTest {
             publish(s, 100);
             s.cluster.site().setLineup(new Lineup(6, Set.of(5), Set.of(), true), 0);
             readUntil(s, 0, () -> partitionsOf(s, 5) == 0);
+            s.clients.verify(3);
+        });
+    }
+
+    @Test
+    void readsGoOnWhileANodeRestartsInItsTurn() {
+        Scenario s = scenario(Tuning.Standbys.ON_DISK);
+        s.run(() -> {
+            publish(s, 100);
+            int node = worker(s);
+            NodeProcess first = s.cluster.process(node);
+            CompletableFuture<Void> handedOver = new CompletableFuture<>();
+            first.start(() -> {
+                s.cluster.engine(node).handOver(Duration.ofMinutes(1));
+                handedOver.complete(null);
+            });
+            readUntil(s, (node + 1) % s.nodes, handedOver::isDone);
+            assertThat(partitionsOf(s, node)).isZero();
+            s.crash(first, 1_000);
+            readUntil(s, (node + 1) % s.nodes, () -> partitionsOf(s, node) == s.partitions / s.nodes);
             s.clients.verify(3);
         });
     }
