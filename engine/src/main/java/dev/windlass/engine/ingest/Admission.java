@@ -17,20 +17,20 @@ public final class Admission {
     /** Prepared loops and messages take some multiples of the input itself. */
     private static final int HEAP_PER_BACKLOG_BYTE = 10;
 
-    private static final int HEAP_PER_DECISION_BYTE = 8;
-
     /** The next window to close may take this many times the room that all others share. */
     private static final int NEXT_WINDOW_ROOMS = 2;
 
     private final NodeContext node;
     private final Supplier<List<InputLog>> logs;
     private final Outstanding outstanding;
+    private final KeyRoom keyRoom;
 
     /** {@code logs} gives the open input logs of this node. */
     public Admission(NodeContext node, Supplier<List<InputLog>> logs, Outstanding outstanding) {
         this.node = node;
         this.logs = logs;
         this.outstanding = outstanding;
+        this.keyRoom = new KeyRoom(node, () -> logs.get().size());
     }
 
     public Outstanding outstanding() {
@@ -47,15 +47,33 @@ public final class Admission {
         return sum(log -> log.backlog().bytes(firstOpen)) >= PassSize.bytesForNode(node);
     }
 
+    KeyRoom keyRoom() {
+        return keyRoom;
+    }
+
     /** Lets in a new submission, whose accepted input is given in the order of its windows, or throws. */
     void admit(String key, List<Part> parts) {
         long window = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
-        long heap = node.settings().memoryBytes();
-        if (sum(InputLog::decisionBytes) > heap / HEAP_PER_DECISION_BYTE) {
+        requireRoomForKey(key, window, parts);
+        requireRoomForInput(key, window, parts);
+        keyRoom.rate().take();
+    }
+
+    private void requireRoomForKey(String key, long window, List<Part> parts) {
+        KeyRate rate = keyRoom.rate();
+        if (!rate.allows(parts.stream().mapToLong(part -> part.rows().size()).sum())) {
             outstanding.noteRefused(key, window, 0);
-            throw overloaded("holds as many idempotency keys as it can: send fewer and larger requests");
+            throw overloaded(
+                    "takes " + rate.perSecond() + " new idempotency keys a second: send fewer and larger requests");
         }
-        long room = heap / HEAP_PER_BACKLOG_BYTE;
+        if (sum(InputLog::decisionBytes) > keyRoom.recentBytes()) {
+            outstanding.noteRefused(key, window, 0);
+            throw overloaded("is full of verdicts that are waiting to be stored");
+        }
+    }
+
+    private void requireRoomForInput(String key, long window, List<Part> parts) {
+        long room = node.settings().memoryBytes() / HEAP_PER_BACKLOG_BYTE;
         long firstOpen = node.view().progress().firstOpen();
         boolean next = window <= firstOpen;
         long taken = backlogBytes();

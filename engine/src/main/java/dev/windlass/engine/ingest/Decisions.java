@@ -1,73 +1,146 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.log.Journal;
+import dev.windlass.engine.protocol.NodeContext;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The verdicts that one partition still has to repeat.
+ * The verdicts that one partition still has to repeat. The last few thousand are in the heap, and follow from the journal's
+ * checkpoint and records. All others are in {@link Runs}, which a restore does not read.
  *
  * <p>Their age is taken from a clock of their own, since a jump of any wall clock must not expire them. It runs at the
  * monotonic rate and, after a restore, goes on from the latest decision. So it may lose time, but never gains any.
  */
 final class Decisions {
+    private static final Logger LOG = LoggerFactory.getLogger(Decisions.class);
+
     /** About what a decision takes in the heap, besides its key and note. */
     private static final int OVERHEAD_BYTES = 200;
 
-    private final Map<String, Decision> oldestFirst = new LinkedHashMap<>();
-    private final LongSupplier monotonicMillis;
-    private long clockOffset;
-    private long bytes;
+    /** Keys are kept a little longer than promised, because a verdict is decided before a client hears it. */
+    private static final int SLACK_DIVISOR = 16;
 
-    Decisions(LongSupplier monotonicMillis) {
-        this.monotonicMillis = monotonicMillis;
-        this.clockOffset = -monotonicMillis.getAsLong();
+    private static final long TIDY_MILLIS = 1_000;
+
+    private final NodeContext node;
+    private final KeyRoom room;
+    private final Runs runs;
+    private final Map<String, Decision> recent = new LinkedHashMap<>();
+    private long clockOffset;
+    private long recentBytes;
+
+    Decisions(NodeContext node, Journal journal, KeyRoom room) {
+        this.node = node;
+        this.room = room;
+        this.runs = new Runs(node, journal, room);
+        this.clockOffset = runs.newestAt() - node.fibers().now();
     }
 
     long now() {
-        return monotonicMillis.getAsLong() + clockOffset;
+        return node.fibers().now() + clockOffset;
     }
 
+    /** Returns a key's verdict. It may wait for reads, but not after it has last seen that the key has none. */
     @Nullable
-    Decision get(String key) {
-        return oldestFirst.get(key);
+    Decision find(String key) {
+        long hash = Decision.hashOf(key);
+        List<Run> searched = new ArrayList<>();
+        List<Decision> found = new ArrayList<>();
+        while (!recent.containsKey(key)) {
+            Run run = runs.candidate(hash, searched);
+            if (run == null) {
+                return found.stream().reduce(Decision::later).orElse(null);
+            }
+            runs.search(run, key, hash).ifPresent(found::add);
+            searched.add(run);
+        }
+        return recent.get(key);
     }
 
     void add(Decision decision) {
         clockOffset += Math.max(0, decision.decidedAt() - now());
-        Decision replaced = oldestFirst.put(decision.key(), decision);
-        bytes += bytesOf(decision) - (replaced == null ? 0 : bytesOf(replaced));
+        Decision replaced = recent.put(decision.key(), decision);
+        recentBytes += bytesOf(decision) - (replaced == null ? 0 : bytesOf(replaced));
     }
 
-    /** Forgets those beyond an age, unless a repeat could still add to an unpublished window. */
-    void expire(long maxAgeMillis, long published) {
-        long decidedBefore = now() - maxAgeMillis;
-        for (Iterator<Decision> all = oldestFirst.values().iterator(); all.hasNext(); ) {
-            Decision decision = all.next();
-            if (decision.decidedAt() >= decidedBefore) {
-                return;
-            }
-            if (decision.lastWindow() <= published) {
-                all.remove();
-                bytes -= bytesOf(decision);
+    /** Lets recent verdicts expire, and moves them to a run if they are many. Tells whether it has moved them. */
+    boolean tidyRecent() {
+        Expiry expiry = expiry();
+        expireRecent(expiry);
+        if (recentBytes <= room.recentBytesPerPartition()) {
+            return false;
+        }
+        List<Decision> moved = recent();
+        runs.add(moved, expiry);
+        for (Decision decision : moved) {
+            recent.remove(decision.key());
+            recentBytes -= bytesOf(decision);
+        }
+        return true;
+    }
+
+    /** Looks after the runs until the scope is cancelled, and then frees their memory. Most partitions never have one. */
+    void keepRunsIn(Scope scope) {
+        runs.whenAny(() -> scope.spawn(this::keepRuns));
+    }
+
+    /** Returns the verdicts that no run is known to hold, oldest first. */
+    List<Decision> recent() {
+        return List.copyOf(recent.values());
+    }
+
+    long recentBytes() {
+        return recentBytes;
+    }
+
+    private void keepRuns() {
+        try (runs) {
+            while (true) {
+                Expiry _ = node.fibers().retry(this::tidyRuns, Decisions::logFailure);
+                node.fibers().sleep(TIDY_MILLIS);
             }
         }
     }
 
-    List<Decision> all() {
-        return List.copyOf(oldestFirst.values());
+    private Expiry tidyRuns() {
+        Expiry expiry = expiry();
+        runs.tidy(expiry);
+        return expiry;
     }
 
-    long bytes() {
-        return bytes;
+    private void expireRecent(Expiry expiry) {
+        for (Iterator<Decision> all = recent.values().iterator(); all.hasNext(); ) {
+            Decision decision = all.next();
+            if (!expiry.isOld(decision.decidedAt())) {
+                return;
+            }
+            if (expiry.covers(decision)) {
+                all.remove();
+                recentBytes -= bytesOf(decision);
+            }
+        }
+    }
+
+    private Expiry expiry() {
+        long millis = node.settings().keyRetention().toMillis();
+        return new Expiry(
+                now() - millis - millis / SLACK_DIVISOR, node.view().progress().published());
+    }
+
+    private static void logFailure(EngineException failure) {
+        LOG.debug("Runs of verdicts will be tidied later: {}", failure.getMessage());
     }
 
     private static long bytesOf(Decision decision) {
-        return (long) OVERHEAD_BYTES
-                + decision.key().length()
-                + decision.verdict().note().length;
+        return (long) OVERHEAD_BYTES + decision.variableBytes();
     }
 }

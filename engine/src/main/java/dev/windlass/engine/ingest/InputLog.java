@@ -6,6 +6,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
@@ -32,9 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class InputLog {
     private static final Logger LOG = LoggerFactory.getLogger(InputLog.class);
 
-    /** Keys are kept a little longer than promised, because a verdict is decided before a client hears it. */
-    private static final int KEY_SLACK_DIVISOR = 16;
-
     private static final long PAGE_BYTES = 1 << 20;
 
     /** A new owner reads all that follows the checkpoint before it accepts input. Two megabytes take tens of milliseconds. */
@@ -56,7 +54,7 @@ public final class InputLog {
     public InputLog(NodeContext node, Journal journal, Admission admission, LongConsumer onLogged) {
         this.node = node;
         this.journal = journal;
-        this.decisions = new Decisions(node.fibers()::now);
+        this.decisions = new Decisions(node, journal, admission.keyRoom());
         this.backlog = new Backlog(node.settings());
         this.admission = admission;
         this.onLogged = onLogged;
@@ -97,6 +95,11 @@ public final class InputLog {
                 node.fibers().now() - start);
     }
 
+    /** Reads and looks after the verdicts that a restore leaves out, in the background and until the scope is cancelled. */
+    public void keepVerdictsIn(Scope scope) {
+        decisions.keepRunsIn(scope);
+    }
+
     /** Adds to a pass's input as far as there is room. What has been released is read from the journal. */
     public void fill(PassInput pass, PassSize size) {
         long window = pass.end().window();
@@ -122,7 +125,7 @@ public final class InputLog {
 
     /** Returns the verdict on a submission once it is durable. */
     public Verdict submit(Submission submission) {
-        Decision decision = decisions.get(submission.key());
+        Decision decision = decisions.find(submission.key());
         if (decision != null) {
             admission.outstanding().noteLogged(submission.key(), List.of());
         } else {
@@ -178,23 +181,25 @@ public final class InputLog {
         long expiredThrough = published() - node.settings().keptInputWindows();
         index.expireThrough(expiredThrough);
         Extents extents = index.extents();
-        long keyMillis = node.settings().keyRetention().toMillis();
-        decisions.expire(keyMillis + keyMillis / KEY_SLACK_DIVISOR, published());
+        // This comes first, because on full disks nothing can be attached until it has made room.
+        journal.collectGarbage();
+        boolean movedVerdicts = decisions.tidyRecent();
         long segmentBytes = node.tuning().segmentBytes();
-        if (extents.isWorthCompacting(checkpointBytes, segmentBytes)
+        if (movedVerdicts
+                || extents.isWorthCompacting(checkpointBytes, segmentBytes)
                 || bytesSinceCheckpoint > Math.max(segmentBytes / CHECKPOINTS_PER_SEGMENT, 2 * checkpointBytes)) {
             InputCheckpoint checkpoint =
-                    index.checkpoint(journal.end(), decisions.all(), backlog.first(Batch.MAX_WINDOWS));
+                    index.checkpoint(journal.end(), decisions.recent(), backlog.first(Batch.MAX_WINDOWS));
             long covered = bytesSinceCheckpoint;
             checkpointBytes = journal.attach(
                     new Attachment.Checkpoint(expiredThrough),
                     List.of(() -> InputCheckpoint.FORMAT.encode(checkpoint)),
-                    _ -> true);
+                    Attachment.Checkpoint.class::isInstance);
             bytesSinceCheckpoint -= covered;
             extents.markCompacted();
             journal.trim(extents.firstPositionAfter(expiredThrough, checkpoint.position()));
+            journal.collectGarbage();
         }
-        journal.collectGarbage();
     }
 
     long backlogBytes() {
@@ -202,7 +207,7 @@ public final class InputLog {
     }
 
     long decisionBytes() {
-        return decisions.bytes();
+        return decisions.recentBytes();
     }
 
     /** Tells whether memory here will come free without any further window closing. */
@@ -281,6 +286,9 @@ public final class InputLog {
     private InputCheckpoint restoreCheckpoint() {
         InputCheckpoint checkpoint = InputCheckpoint.NONE;
         for (Attachment attachment : journal.attachments()) {
+            if (!(attachment instanceof Attachment.Checkpoint name)) {
+                continue;
+            }
             List<Logged> records = new ArrayList<>();
             journal.readAttachment(attachment, records::addAll);
             checkpointBytes = records.getFirst().bytes().length;
@@ -289,7 +297,7 @@ public final class InputLog {
                             InputCheckpoint.FORMAT.decode(records.getFirst().bytes()));
             checkpoint.decisions().forEach(decisions::add);
             index.restore(checkpoint);
-            index.expireThrough(((Attachment.Checkpoint) attachment).window());
+            index.expireThrough(name.window());
         }
         return checkpoint;
     }

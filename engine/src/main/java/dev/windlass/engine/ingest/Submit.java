@@ -5,13 +5,11 @@ import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.wire.Request;
-import java.nio.charset.StandardCharsets;
 
 /** Carries a submission to the partition of its key. */
 public record Submit(int partition, Submission submission) implements Request<Verdict> {
     public static int partitionOf(String key, int partitions) {
-        byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
-        return Keys.partitionOf(Keys.hash(bytes, 0, bytes.length), partitions);
+        return Keys.partitionOf(Decision.hashOf(key), partitions);
     }
 
     @Override

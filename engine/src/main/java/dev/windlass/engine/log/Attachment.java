@@ -7,4 +7,17 @@ public sealed interface Attachment {
 
     /** A window's loop, as an attempt in some epoch saved it after that many barriers. */
     record Cut(long epoch, long window, int barriers) implements Attachment {}
+
+    /**
+     * A run of verdicts on idempotency keys. Its name tells all that is needed to merge it or let it expire.
+     *
+     * @param id random, since an attach that seems to have failed may yet succeed
+     * @param level how many merges lie behind it
+     * @param oldestAt when its first verdict was decided
+     * @param newestAt when its last verdict was decided
+     * @param lastWindow the latest window that any of its submissions added to
+     * @param index where its index is
+     */
+    record Verdicts(long id, int level, long keys, long oldestAt, long newestAt, long lastWindow, Span index)
+            implements Attachment {}
 }

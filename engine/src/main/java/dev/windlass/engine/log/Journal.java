@@ -7,6 +7,7 @@ import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -18,9 +19,6 @@ import java.util.function.Supplier;
  * them.
  */
 public final class Journal {
-    /** How many bytes of an attachment may be unconfirmed at once. */
-    private static final long ATTACH_WINDOW_BYTES = 4 << 20;
-
     private final Storage storage;
     private final Fibers fibers;
     private final Cell<Manifest> manifest;
@@ -105,6 +103,11 @@ public final class Journal {
         view().readAttachment(attachment, handler);
     }
 
+    /** Does not wait. The caller closes the reader. */
+    public AttachmentReader openAttachment(Attachment attachment) {
+        return new AttachmentReader(storage, view().find(attachment));
+    }
+
     /**
      * Stores an attachment, and in the same step drops the obsolete ones and any of the same name.
      *
@@ -112,27 +115,27 @@ public final class Journal {
      * @return the attachment's size in bytes
      */
     public long attach(Attachment attachment, Iterable<Supplier<byte[]>> records, Predicate<Attachment> obsolete) {
+        long[] bytes = {0};
+        attach(
+                writer -> {
+                    records.forEach(source -> writer.append(fibers.compute(source)));
+                    bytes[0] = writer.bytes();
+                    return attachment;
+                },
+                obsolete);
+        return bytes[0];
+    }
+
+    /** Stores an attachment in the same way, for a caller that can name it only once it has written it. */
+    public <A extends Attachment> A attach(Function<AttachmentWriter, A> write, Predicate<Attachment> obsolete) {
         Ledgers.Writer ledger = owned.createDraft();
         try {
-            long bytes = 0;
-            long confirmedBytes = 0;
-            int entries = 0;
-            CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
-            for (Supplier<byte[]> source : records) {
-                byte[] record = fibers.compute(source);
-                if (bytes - confirmedBytes >= ATTACH_WINDOW_BYTES) {
-                    fibers.await(synced);
-                    confirmedBytes = bytes;
-                }
-                synced = Fragments.append(ledger, record);
-                bytes += record.length;
-                entries += Fragments.entryCount(record);
-            }
-            fibers.await(synced);
-            var attached = new Manifest.Attached(attachment, ledger.id(), entries);
+            AttachmentWriter writer = new AttachmentWriter(fibers, ledger);
+            A attachment = write.apply(writer);
+            Manifest.Attached attached = writer.finish(attachment);
             manifest.update(
                     current -> current.without(obsolete.or(attachment::equals)).with(attached));
-            return bytes;
+            return attachment;
         } finally {
             owned.finishDraft(ledger);
         }

@@ -62,14 +62,18 @@ public final class JournalView {
 
     /** Hands over an attachment's records, in batches. */
     public void readAttachment(Attachment attachment, Consumer<List<Logged>> handler) {
-        Manifest.Attached stored = outline.attachments().stream()
-                .filter(attached -> attached.attachment().equals(attachment))
-                .findFirst()
-                .orElseThrow(() -> EngineException.unavailable("The journal does not hold " + attachment));
+        Manifest.Attached stored = find(attachment);
         readLedger(stored.ledgerId(), new Span(0, stored.entries()), records -> {
             handler.accept(records);
             return true;
         });
+    }
+
+    Manifest.Attached find(Attachment attachment) {
+        return outline.attachments().stream()
+                .filter(attached -> attached.attachment().equals(attachment))
+                .findFirst()
+                .orElseThrow(() -> EngineException.unavailable("The journal does not hold " + attachment));
     }
 
     private boolean readLedger(long ledgerId, Span span, Predicate<List<Logged>> handler) {

@@ -116,6 +116,7 @@ final class Partition {
             preparer = new Preparer(node, number, restored);
             return restored;
         });
+        log.keepVerdictsIn(scope);
         scope.spawn(() -> preparer().run(shared.preparing()));
         keepTidy(() -> shared.heavyWork().hold(log::tidy));
     }

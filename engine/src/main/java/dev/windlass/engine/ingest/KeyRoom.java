@@ -1,0 +1,90 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.protocol.NodeContext;
+import java.util.function.IntSupplier;
+
+/** The memory that all partitions of a node share for idempotency keys, and the rate of new keys that it has room for. */
+final class KeyRoom {
+    private static final int PAGE_BYTES_PER_FILTER_BYTE = 4;
+    private static final int HEAP_PER_RECENT_BYTE = 8;
+
+    /** Recent verdicts move to runs well before they fill their room, because that takes time. */
+    private static final int ROOM_PER_MOVED_BYTE = 4;
+
+    /** About 2,000 verdicts by default. A restore reads a record for each. */
+    private static final int SEGMENT_PER_MOVED_BYTE = 32;
+
+    /** A key's 2.5 bytes of filter, with allowance for runs that outlive it, part-filled pages and a lost node's share. */
+    private static final int BYTES_PER_KEY = 5;
+
+    private static final long MIN_KEYS_PER_SECOND = 500;
+    private static final long MAX_KEYS_PER_SECOND = 1_000_000;
+
+    private final NodeContext node;
+    private final PagePool pool;
+    private final IntSupplier partitions;
+    private final long filterRoom;
+    private final KeyRate rate;
+    private final Permits merging;
+    private long filterBytes;
+
+    /** {@code partitions} counts those whose input this node has open. */
+    KeyRoom(NodeContext node, IntSupplier partitions) {
+        this.node = node;
+        this.pool = node.platform().pages();
+        this.partitions = partitions;
+        this.filterRoom = pool.capacityBytes() / PAGE_BYTES_PER_FILTER_BYTE;
+        long seconds = Math.max(1, node.settings().keyRetention().toSeconds());
+        this.rate = new KeyRate(
+                node.fibers()::now,
+                Math.clamp(filterRoom / BYTES_PER_KEY / seconds, MIN_KEYS_PER_SECOND, MAX_KEYS_PER_SECOND));
+        this.merging = new Permits(node.fibers(), 1);
+    }
+
+    KeyRate rate() {
+        return rate;
+    }
+
+    /** Lets one partition at a time merge runs. */
+    Permits merging() {
+        return merging;
+    }
+
+    /** Returns how much of the heap all recent verdicts may take. */
+    long recentBytes() {
+        return node.settings().memoryBytes() / HEAP_PER_RECENT_BYTE;
+    }
+
+    /** Returns how much a partition gathers for a run. */
+    long recentBytesPerPartition() {
+        return Math.min(
+                node.tuning().segmentBytes() / SEGMENT_PER_MOVED_BYTE,
+                recentBytes() / ROOM_PER_MOVED_BYTE / Math.max(1, partitions.getAsInt()));
+    }
+
+    boolean hasRoomForFilter(long bytes) {
+        return filterBytes + inPages(bytes) <= filterRoom;
+    }
+
+    boolean isOverfull() {
+        return filterBytes > filterRoom;
+    }
+
+    /** Returns an empty filter even if there is no room, since a run cannot be written without one. */
+    KeyFilter takeFilter(long bytes) {
+        KeyFilter filter = new KeyFilter(pool, bytes);
+        filterBytes += inPages(bytes);
+        return filter;
+    }
+
+    void give(KeyFilter filter) {
+        filterBytes -= inPages(filter.bytes());
+        filter.close();
+    }
+
+    private long inPages(long bytes) {
+        return Math.ceilDiv(bytes, pool.pageBytes()) * pool.pageBytes();
+    }
+}

@@ -1,0 +1,75 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.engine.log.Attachment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Runs of one level that are to become one. Every new key is looked for in every run, so there must be few. */
+record Merge(List<Run> runs) {
+    private static final int RUNS = 8;
+
+    /** A run expires with its last verdict. So it spans at most this share of the time for which keys are kept. */
+    private static final int SPAN_DIVISOR = 4;
+
+    /** About how much of the runs is in the heap at once, before it is decoded. */
+    private static final int SLICE_BYTES = 1 << 20;
+
+    /** Prefers the lowest level. Old runs, which wait for their windows, are merged whatever time they span. */
+    static Optional<Merge> choose(Collection<Run> all, long retentionMillis, Expiry expiry) {
+        List<Run> sorted = all.stream()
+                .filter(Run::isLoaded)
+                .sorted(Comparator.comparing(
+                        Run::name,
+                        Comparator.comparingInt(Attachment.Verdicts::level)
+                                .thenComparingLong(Attachment.Verdicts::newestAt)))
+                .toList();
+        for (int from = 0; from + RUNS <= sorted.size(); from++) {
+            Merge merge = new Merge(sorted.subList(from, from + RUNS));
+            Attachment.Verdicts first = merge.runs.getFirst().name();
+            Attachment.Verdicts last = merge.runs.getLast().name();
+            if (first.level() == last.level()
+                    && (expiry.isOld(last.newestAt())
+                            || last.newestAt() - first.oldestAt() <= retentionMillis / SPAN_DIVISOR)) {
+                return Optional.of(merge);
+            }
+        }
+        return Optional.empty();
+    }
+
+    int level() {
+        return runs.getFirst().name().level() + 1;
+    }
+
+    long keys() {
+        return runs.stream().mapToLong(run -> run.name().keys()).sum();
+    }
+
+    boolean replaces(Attachment attachment) {
+        return runs.stream().anyMatch(run -> run.name().equals(attachment));
+    }
+
+    /** Hands over all verdicts, in ascending ranges of hashes. The blocks mark the ranges, so that skew does not swell one. */
+    void forEachSlice(Consumer<List<Decision>> consumer) {
+        long[] marks = runs.stream()
+                .flatMapToLong(run -> Arrays.stream(run.index().firstHashes()))
+                .sorted()
+                .distinct()
+                .toArray();
+        int largestBlock =
+                runs.stream().mapToInt(run -> run.index().largestBlockBytes()).reduce(1, Math::max);
+        int step = Math.max(1, SLICE_BYTES / largestBlock);
+        for (int mark = 0; mark < marks.length; mark += step) {
+            long last = mark + step < marks.length ? marks[mark + step] - 1 : Long.MAX_VALUE;
+            List<Decision> slice = new ArrayList<>();
+            for (Run run : runs) {
+                slice.addAll(run.read(marks[mark], last));
+            }
+            consumer.accept(slice);
+        }
+    }
+}
