@@ -39,6 +39,9 @@ condition must be this node's and not everybody's. Those are now `Timeout`, `Bac
 A node that answers is `RESTING`, not `FIT`, until a round has judged it. That keeps the lesson of
 [slow nodes](slow-and-starved-nodes.md), where one counted as fast after every moment of silence.
 
+I expected less code, and got more: 948 lines against 725, without comments and imports, and 44 named constants against 41. That includes
+what is new: crashes, pulses, the steady limit and the early succession.
+
 Full disks had no back-off at all, and have one now. That slows a cascade of drops, but frees no room.
 
 `Strain` and `LeaderPace` stay as they were. They judge the load on the metadata store and its leader's pace, beneath the
@@ -91,6 +94,11 @@ waits after each restart seem to have supplied the idle moments. It now moves wh
 | ZooKeeper's leader cut off, when steady | 1.7 | 1.9 | 1.9 |
 | the coordinator paused or cut off | 1.9 to 2.6 | 2.0 to 2.6 | 2.7, and up to 3.6 before the address was withheld |
 | all killed and started | 2.5 to 4.1 | 3.0 to 5.3 | 3.5 to 5.8 |
+
+With the fault 0.05 s before the close, a kill cost 1.8 to 2.0 s, a worker's pause or cut 1.9 to 2.0 s, and the coordinator's cut 2.5 s. A
+coordinator that was also ZooKeeper's leader cost 1.4 s when killed and 2.7 s when paused. With twice as much work as cores on the machine,
+starting all nodes cost 9.5 s. Five nodes on two shared cores, at 250,000 links a second, fell 36 s behind and caught up with no node dropped
+and one change of coordinator.
 
 After a kill, the lag is the 2 s in which a client whose connection broke may retry. After silence, it is the length of the outage,
 which is given back to the grace. In the slower start of all nodes, the JVMs took 1.2 s, the voters' gate and election 1.1 s, the bookies and

@@ -1,0 +1,172 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.health.Backoff;
+import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.log.Cell;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Shape;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds, for one voter, the moments at which the office of coordinator may be claimed.
+ *
+ * <p>The coordinator rewrites the control record a few times a second, and a voter that sees it unchanged for longer
+ * than a lease claims it. Judging by the record, and not by messages, means that two voters who cannot reach each other
+ * do not depose each other in turn.
+ *
+ * <p>A coordinator that seems to have crashed is succeeded at once. It may be alive behind a firewall, so its successor
+ * does everything but publish until the old lease has run out.
+ */
+final class Vacancies {
+    static final long TAKEOVER_MILLIS = Coordinator.LEASE_MILLIS + 300;
+
+    private static final long WATCH_MILLIS = 200;
+
+    /** A node that crashed longer ago may have started again. */
+    private static final long RECENT_CRASH_MILLIS = 2 * TAKEOVER_MILLIS;
+
+    /** A lease as another node must reckon it, whose clock may run a little faster. */
+    private static final long OTHERS_LEASE_MILLIS = Coordinator.LEASE_MILLIS + 50;
+
+    /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
+    private static final long STAGGER_MILLIS = 100;
+
+    /** After an outage of the metadata store, a coordinator that shows a pulse gets this long to write again. */
+    private static final long REWRITE_MILLIS = 1_000;
+
+    private static final long SHORT_TERM_MILLIS = 6_000;
+
+    private final NodeContext node;
+    private final Fibers fibers;
+    private final Shape shape;
+    private final Signal crashed;
+    private final Map<Integer, Timeout> crashes = new TreeMap<>();
+
+    /** Waits longer from the third short term on, since coordinators are then deposed too soon to learn of starvation. */
+    private final Backoff turnover;
+
+    private final Timeout sincePulse;
+    private int holder = -1;
+    private long term;
+    private boolean hasServed;
+
+    /** The last term whose coordinator this node has seen crash. */
+    private long crashedTerm = -1;
+
+    /** A control record that may be claimed, and when the lease of whoever wrote it has run out. */
+    record Vacancy(Cell<Control> cell, long leaseEnd) {}
+
+    Vacancies(NodeContext node, Shape shape) {
+        this.node = node;
+        this.fibers = node.fibers();
+        this.shape = shape;
+        this.crashed = new Signal(fibers);
+        this.sincePulse = new Timeout(fibers::now);
+        this.turnover =
+                new Backoff(fibers::now, TAKEOVER_MILLIS / 4, Patience.MAX_FACTOR * TAKEOVER_MILLIS, SHORT_TERM_MILLIS);
+    }
+
+    void notePulse(int other) {
+        if (other == holder) {
+            sincePulse.restart();
+        }
+    }
+
+    void noteCrash(int other) {
+        crashes.put(other, Timeout.started(fibers::now));
+        if (other == node.view().coordinator()) {
+            crashedTerm = node.view().term();
+            crashed.raise();
+        }
+    }
+
+    void noteServed() {
+        hasServed = true;
+    }
+
+    List<Integer> recentlyCrashed() {
+        return crashes.entrySet().stream()
+                .filter(crash -> crash.getValue().isWithin(RECENT_CRASH_MILLIS))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns how many times longer than usual to wait for a silent coordinator. */
+    int patience() {
+        return Math.max(node.view().starvation().patience(), (int) (turnover.next() / 2 / TAKEOVER_MILLIS));
+    }
+
+    Vacancy await() {
+        int version = Integer.MIN_VALUE;
+        Timeout unchanged = new Timeout(fibers::now);
+        Timeout storeUp = new Timeout(fibers::now);
+        Timeout sinceLook = Timeout.started(fibers::now);
+        while (true) {
+            long knownCrashedTerm = crashedTerm;
+            long pauseMillis = WATCH_MILLIS;
+            try {
+                Cell<Control> cell = look();
+                if (cell.version() != version) {
+                    version = cell.version();
+                    unchanged.restart();
+                }
+                // A gap means that the store was out, or that this voter was paused and may have been its leader.
+                if (!storeUp.isRunning() || sinceLook.hasReached(WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2)) {
+                    storeUp.restart();
+                }
+                sinceLook.restart();
+                if (holder >= 0 && unchanged.hasReached(Coordinator.LEASE_MILLIS / 2)) {
+                    node.rpc().ping(holder);
+                }
+                long waitMillis = millisUntilVacant(cell, unchanged, storeUp);
+                if (waitMillis <= 0) {
+                    long leaseMillis = version == Metadata.ABSENT ? 0 : OTHERS_LEASE_MILLIS;
+                    return new Vacancy(cell, fibers.now() - unchanged.elapsed() + leaseMillis);
+                }
+                pauseMillis = Math.min(pauseMillis, waitMillis);
+            } catch (EngineException e) {
+                storeUp.stop();
+            }
+            crashed.await(() -> crashedTerm != knownCrashedTerm, pauseMillis);
+        }
+    }
+
+    private Cell<Control> look() {
+        Control initial = Control.initial(shape, node.settings().clock());
+        Cell<Control> cell = Cell.read(fibers, node.platform().metadata(), Control.KEY, Control.FORMAT, initial);
+        shape.requireSameAs(
+                cell.value().plan().shape().withArchivesOf(node.catalog().job()));
+        if (term > 0 && cell.value().term() > term) {
+            turnover.fail();
+        }
+        term = cell.value().term();
+        holder = cell.value().coordinator();
+        return cell;
+    }
+
+    private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp) {
+        long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
+        Timeout sinceCrash = crashes.get(holder);
+        if (cell.value().term() == crashedTerm && sinceCrash != null && sinceCrash.isWithin(RECENT_CRASH_MILLIS)) {
+            return staggerMillis - sinceCrash.elapsed();
+        }
+        if (holder == node.id() && !hasServed) {
+            // The coordinator was an earlier process on this node.
+            return 0;
+        }
+        if (cell.version() == Metadata.ABSENT) {
+            return 2 * staggerMillis - unchanged.elapsed();
+        }
+        long overdueMillis = unchanged.elapsed() - TAKEOVER_MILLIS * patience() - staggerMillis;
+        long allowedMillis = sincePulse.isWithin(REWRITE_MILLIS) ? REWRITE_MILLIS : WATCH_MILLIS;
+        // A store that keeps failing must not keep a dead coordinator in office.
+        long rewriteMillis = Math.min(allowedMillis - storeUp.elapsed(), 3 * TAKEOVER_MILLIS - overdueMillis);
+        return Math.max(-overdueMillis, rewriteMillis);
+    }
+}
