@@ -39,7 +39,8 @@ record Header(FileOptions options, List<String> required) {
         }
         int named = firstNamed(sample);
         if (named == NONE) {
-            return options.header != null || startsWithHeader(sample) ? 0 : NONE;
+            // Without the required names a file is refused, so there is nothing to guess.
+            return options.header != null || (required.isEmpty() && startsWithHeader(sample)) ? 0 : NONE;
         }
         Line header = sample.rows().get(named);
         for (Line title : sample.rows().subList(0, named)) {

@@ -75,8 +75,10 @@ public record RecordFile(
         List<String> header = layout.names();
         List<String> needed = ownColumns();
         if (!header.containsAll(needed)) {
+            List<String> found =
+                    header.isEmpty() ? layout.body().rows().getFirst().cells() : header;
             throw new CommandFailure("the job needs a header with the columns " + needed + ". Found: "
-                    + header.stream().limit(30).map(Excerpts::quote).toList());
+                    + found.stream().limit(30).map(Excerpts::quote).toList());
         }
         // A job that has such a column decides for itself what it means.
         List<Integer> operations = Role.OP.columnsIn(header).stream()

@@ -102,7 +102,7 @@ class FaultyJobIT {
 
     private String run(String row, String... options) throws IOException {
         Path file = Files.writeString(directory.resolve("deposits.csv"), "account,amount\n" + row + "\n");
-        return Launch.start(directory, "run", JOB, file, "--header", "--jar", jar, List.of(options))
+        return Launch.start(directory, "run", JOB, file, "--jar", jar, List.of(options))
                 .failure();
     }
 

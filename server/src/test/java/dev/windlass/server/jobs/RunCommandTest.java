@@ -43,6 +43,19 @@ class RunCommandTest {
         assertThat(run.out()).as(run.err()).startsWith("key,value.x,value.y\n").contains(",5.0,4.0\n", ",100.0,2.0\n");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            x,height/1,2   | 'x', 'height'
+            X,Y/1,2        | 'X', 'Y'
+            x,name/al,cy   | 'x', 'name'
+            1,2/3,4        | '1', '2'
+            """)
+    void aFirstRowThatLacksARecordsColumnsIsQuoted(String rows, String found) throws IOException {
+        CommandRun run = CommandRun.of("run", "kmeans", file(rows.replace('/', '\n')), "--param", "k=2");
+
+        assertThat(run.err()).contains("needs a header with the columns [x, y]. Found: [" + found + "]");
+    }
+
     @Test
     void rowsThatTheRecordRefusesAreNamedAndLeftOut() throws IOException {
         CommandRun run =
