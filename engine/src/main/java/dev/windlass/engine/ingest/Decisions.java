@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * <p>Their age is taken from a clock of their own, since a jump of any wall clock must not expire them. It runs at the
  * monotonic rate and, after a restore, goes on from the latest decision. So it may lose time, but never gains any.
  */
-final class Decisions {
+final class Decisions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Decisions.class);
 
     /** About what a decision takes in the heap, besides its key and note. */
@@ -88,7 +88,7 @@ final class Decisions {
         return true;
     }
 
-    /** Looks after the runs until the scope is cancelled, and then frees their memory. Most partitions never have one. */
+    /** Looks after the runs until the scope is cancelled. Most partitions never have one. */
     void keepRunsIn(Scope scope) {
         runs.whenAny(() -> scope.spawn(this::keepRuns));
     }
@@ -102,12 +102,15 @@ final class Decisions {
         return recentBytes;
     }
 
+    @Override
+    public void close() {
+        runs.close();
+    }
+
     private void keepRuns() {
-        try (runs) {
-            while (true) {
-                Expiry _ = node.fibers().retry(this::tidyRuns, Decisions::logFailure);
-                node.fibers().sleep(TIDY_MILLIS);
-            }
+        while (true) {
+            Expiry _ = node.fibers().retry(this::tidyRuns, Decisions::logFailure);
+            node.fibers().sleep(TIDY_MILLIS);
         }
     }
 

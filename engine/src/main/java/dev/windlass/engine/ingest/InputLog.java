@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One partition's input: its journal, and the verdicts and backlog that follow from it. */
-public final class InputLog {
+public final class InputLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(InputLog.class);
 
     private static final long PAGE_BYTES = 1 << 20;
@@ -200,6 +200,12 @@ public final class InputLog {
             journal.trim(extents.firstPositionAfter(expiredThrough, checkpoint.position()));
             journal.collectGarbage();
         }
+    }
+
+    /** Frees the pages that the verdicts take. */
+    @Override
+    public void close() {
+        decisions.close();
     }
 
     long backlogBytes() {

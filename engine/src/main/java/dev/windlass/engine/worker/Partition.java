@@ -118,7 +118,9 @@ final class Partition {
         });
         log.keepVerdictsIn(scope);
         scope.spawn(() -> preparer().run(shared.preparing()));
-        keepTidy(() -> shared.heavyWork().hold(log::tidy));
+        try (log) {
+            keepTidy(() -> shared.heavyWork().hold(log::tidy));
+        }
     }
 
     private void runState(Replica replica, Version base) {
