@@ -3,12 +3,20 @@ package dev.windlass.cluster;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 
-/** The first bytes on a connection between nodes, which show that both ends speak one protocol in one cluster. */
+/**
+ * The first bytes on a connection between nodes, which show that both ends are in one cluster and understand each other.
+ * Each node speaks a range of protocol versions, and the two ranges must overlap. This layout never changes.
+ */
 public final class Greeting {
-    public static final int BYTES = 28;
+    public static final int BYTES = 32;
 
     private static final int MAGIC = 0x574e_444c;
-    private static final int VERSION = 2;
+
+    /** Raised by a release that adds something which a later one may come to depend on. */
+    static final int NEWEST_VERSION = 3;
+
+    /** Raised by a release that can no longer work beside nodes which lack what a version added. */
+    static final int OLDEST_VERSION = 3;
 
     private Greeting() {}
 
@@ -16,7 +24,8 @@ public final class Greeting {
     public static byte[] of(NodeConfig config, int receiver, Port port) {
         return ByteBuffer.allocate(BYTES)
                 .putInt(MAGIC)
-                .putInt(VERSION)
+                .putInt(NEWEST_VERSION)
+                .putInt(OLDEST_VERSION)
                 .putLong(config.known().list().cluster())
                 .putInt(port.offset())
                 .putInt(receiver)
@@ -36,8 +45,14 @@ public final class Greeting {
     /** Checks a greeting up to its sender, who may not know its cluster yet, and returns the cluster that it names. */
     public static long checkAnyCluster(ByteBuffer greeting, NodeConfig config, Port port) throws ProtocolException {
         require(greeting.getInt() == MAGIC, "it is not a Windlass node");
-        int version = greeting.getInt();
-        require(version == VERSION, "it speaks protocol version " + version + ", and this node version " + VERSION);
+        int newest = greeting.getInt();
+        require(
+                newest >= OLDEST_VERSION,
+                "it speaks protocol version " + newest + ", and this node needs at least version " + OLDEST_VERSION);
+        int oldest = greeting.getInt();
+        require(
+                oldest <= NEWEST_VERSION,
+                "it needs at least protocol version " + oldest + ", and this node speaks version " + NEWEST_VERSION);
         long cluster = greeting.getLong();
         require(greeting.getInt() == port.offset(), "it meant to reach another port");
         int receiver = greeting.getInt();

@@ -16,13 +16,16 @@ import java.util.regex.Pattern;
 /**
  * One process's hold on a node's data directory.
  *
- * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-1.node-2-of-5}.
+ * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-3.node-2-of-5}.
  * Having no contents, it cannot be damaged into a claim that would keep a node from starting. Once the cluster's
- * nodes have been changed it is {@code windlass-format-2.node-2}, which releases that would ignore the change refuse.
+ * nodes have been changed it leaves out the size.
+ *
+ * <p>A directory of an earlier format gets this release's by one atomic rename, before anything else is written to it.
+ * Each stored record has its own version, so nothing more needs converting.
  */
 public final class DataDirectory implements Closeable {
-    private static final int FIRST_LIST_FORMAT = 1;
-    private static final int AGREED_LIST_FORMAT = 2;
+    private static final int OLDEST_FORMAT = 1;
+    private static final int FORMAT = 3;
     private static final Pattern MARKER = Pattern.compile("windlass-format-(\\d{1,9})\\.(.+)");
 
     private final FileChannel lock;
@@ -61,7 +64,7 @@ public final class DataDirectory implements Closeable {
     }
 
     public void saveNodeList(NodeList list) throws IOException {
-        Path wanted = markerOf(config, AGREED_LIST_FORMAT);
+        Path wanted = markerOf(config, ownerOfAnySize(config));
         if (!marker.equals(wanted)) {
             DurableFiles.rename(marker, wanted);
             marker = wanted;
@@ -90,31 +93,36 @@ public final class DataDirectory implements Closeable {
                 continue;
             }
             int format = Integer.parseInt(marker.group(1));
-            if (format != FIRST_LIST_FORMAT && format != AGREED_LIST_FORMAT) {
+            if (format < OLDEST_FORMAT || format > FORMAT) {
                 throw new IOException(
-                        "The data directory %s has format %d, and this release reads only formats %d and %d"
-                                .formatted(directory, format, FIRST_LIST_FORMAT, AGREED_LIST_FORMAT));
+                        "The data directory %s has format %d, and this release reads only formats %d to %d"
+                                .formatted(directory, format, OLDEST_FORMAT, FORMAT));
             }
-            String owner = ownerOf(config, format);
+            String owner = marker.group(2).contains("-of-") ? ownerWithSize(config) : ownerOfAnySize(config);
             if (!marker.group(2).equals(owner)) {
                 throw new IOException("The data directory %s belongs to %s, but this is %s"
                         .formatted(directory, marker.group(2).replace('-', ' '), owner.replace('-', ' ')));
             }
-            return entry;
+            Path current = markerOf(config, owner);
+            if (format < FORMAT) {
+                DurableFiles.rename(entry, current);
+            }
+            return current;
         }
-        Path created = Files.createFile(markerOf(config, FIRST_LIST_FORMAT));
+        Path created = Files.createFile(markerOf(config, ownerWithSize(config)));
         DurableFiles.sync(directory);
         return created;
     }
 
-    private static Path markerOf(NodeConfig config, int format) {
-        return config.dataDir().resolve("windlass-format-" + format + "." + ownerOf(config, format));
+    private static Path markerOf(NodeConfig config, String owner) {
+        return config.dataDir().resolve("windlass-format-" + FORMAT + "." + owner);
     }
 
-    private static String ownerOf(NodeConfig config, int format) {
-        return "node-" + config.id()
-                + (format == FIRST_LIST_FORMAT
-                        ? "-of-" + config.known().configured().size()
-                        : "");
+    private static String ownerOfAnySize(NodeConfig config) {
+        return "node-" + config.id();
+    }
+
+    private static String ownerWithSize(NodeConfig config) {
+        return ownerOfAnySize(config) + "-of-" + config.known().configured().size();
     }
 }

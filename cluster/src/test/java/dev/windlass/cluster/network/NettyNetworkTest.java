@@ -155,7 +155,7 @@ class NettyNetworkTest {
         start(0);
         byte[] greeting = Greeting.of(config(1), 0, Port.ENGINE);
         byte[] newer = greeting.clone();
-        newer[7]++;
+        ByteBuffer.wrap(newer).putInt(4, Integer.MAX_VALUE).putInt(8, Integer.MAX_VALUE); // Its range of versions.
         FrameHeader header = FrameHeader.of(FRAME);
         NodeConfig otherCluster = NodeConfig.onLoopback(1, 2, firstPort, Path.of("unused"));
 
