@@ -73,6 +73,16 @@ final class KeyIndex implements AutoCloseable {
         catchUp();
     }
 
+    /** Makes room for that many rows at once, which costs less than growing to it. The index must be empty. */
+    void expect(int size) {
+        int count = (int) (size / LOAD_TO_GROW);
+        if (count > buckets.count()) {
+            Buckets small = buckets;
+            buckets = Buckets.empty(pool, rows, count);
+            small.close();
+        }
+    }
+
     /** Drops all but the first rows. */
     void truncate(int newSize) {
         buckets.truncate(newSize);

@@ -4,6 +4,7 @@ import dev.windlass.api.Table;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -19,9 +20,13 @@ final class WindowTables implements Part {
     /** Taking this many rows out costs about as much as clearing the pages of a new table. */
     private static final int MAX_ROWS_TO_REUSE = 1_000;
 
+    /** A window far larger than this is no guide to the next. */
+    private static final int MAX_EXPECTED_ROWS = 1 << 18;
+
     private final int partition;
     private final PagePool pool;
     private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
+    private final Map<String, Integer> lastSizes = new HashMap<>();
     private Version current = Version.EMPTY;
 
     WindowTables(int partition, PagePool pool) {
@@ -48,6 +53,7 @@ final class WindowTables implements Part {
     @Override
     public void begin(Version version) {
         if (version.window() != current.window()) {
+            tables.forEach((name, table) -> lastSizes.put(name, table.size()));
             tables.values().removeIf(table -> !emptyForReuse(table));
         }
         current = version;
@@ -91,6 +97,8 @@ final class WindowTables implements Part {
         }
         PageLog oldValues = new PageLog(pool, Folder.NONE, "", () -> {});
         VersionedTable created = new VersionedTable(storedName, new PagedRows(pool, width), partition, pool, oldValues);
+        int last = Math.min(MAX_EXPECTED_ROWS, lastSizes.getOrDefault(storedName, 0));
+        created.index.expect(last + last / 4);
         created.begin(current);
         tables.put(storedName, created);
         if (table != null) {
