@@ -35,8 +35,11 @@ public final class InputLog implements AutoCloseable {
 
     private static final long PAGE_BYTES = 1 << 20;
 
-    /** A new owner reads all that follows the checkpoint before it accepts input. Two megabytes take tens of milliseconds. */
-    private static final int CHECKPOINTS_PER_SEGMENT = 8;
+    /**
+     * A new owner reads all that follows the checkpoint before it accepts input, and four megabytes take tens of milliseconds.
+     * Each checkpoint costs the voters several writes.
+     */
+    private static final int CHECKPOINTS_PER_SEGMENT = 4;
 
     private final NodeContext node;
     private final Journal journal;
