@@ -46,3 +46,4 @@ about 20 ms after the close.
   0.71 and 0.79 s with them, in single runs on one 8-core machine. We had expected a gain.
 - **A failure just before the close.** All passes are dropped, and running them again took 3.3 of one failover's 11.6 s.
   Keeping them would need each partition's place in its input, and the job's memory of the window's start, in the journal.
+  That was [built later](passes-that-stay-done.md).
