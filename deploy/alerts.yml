@@ -31,6 +31,31 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A window takes {{ $value | humanizePercentage }} of its length. Past 100% the backlog only grows."}
 
+      - alert: WindlassNearlyFull
+        expr: max by (resource) (windlass_cluster_budget_needed_bytes / windlass_cluster_budget_limit_bytes) > 0.75
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster is at {{ $value | humanizePercentage }} of its budget of {{ $labels.resource }}. At 100% it refuses writes."}
+
+      - alert: WindlassFullSoon
+        expr: |
+          max by (resource) (predict_linear(windlass_cluster_budget_needed_bytes[1h], 6 * 3600) / windlass_cluster_budget_limit_bytes) > 1
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "At this rate the cluster runs short of {{ $labels.resource }} within six hours."}
+
+      - alert: WindlassFull
+        expr: max by (resource) (windlass_cluster_short_of) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The cluster refuses writes for lack of {{ $labels.resource }}. 'windlass status' names the node."}
+
+      - alert: WindlassStandbysMissing
+        expr: max(windlass_cluster_partitions_without_standby) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} partitions have no standby, so a failure would take longer to mend."}
+
       - alert: WindlassCopiesMissing
         expr: max(windlass_cluster_fully_replicated) == 0
         for: 15m

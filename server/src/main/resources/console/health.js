@@ -6,8 +6,14 @@ import { badge } from './widgets.js';
 const POLL_MS = 5000;
 
 export function healthBadge(status) {
+  if (status.short_of) {
+    return badge('bad', `Short of ${status.short_of}`);
+  }
   if (!status.ready) {
     return badge('bad', 'Not taking links');
+  }
+  if (status.fully_replicated && status.budgets.some((budget) => budget.warning)) {
+    return badge('warning', 'Nearly full');
   }
   return status.fully_replicated ? badge('good', 'Healthy') : badge('warning', 'Degraded');
 }

@@ -15,7 +15,7 @@ const TONES = { up: 'good', recovering: 'warning', excluded: 'warning', retiring
 
 export async function render({ api }) {
   const status = await api.get('v1/status');
-  const isReadable = status.ready && status.published !== null;
+  const isReadable = (status.ready || Boolean(status.short_of)) && status.published !== null;
   // The nodes matter most when windows cannot be read, so the view goes on without the lag.
   const recent = isReadable ? await readRecent(api, status.published).catch(() => []) : [];
   const up = status.nodes.filter((node) => node.state === 'up').length;
@@ -26,10 +26,12 @@ export async function render({ api }) {
     figures(
       ['Nodes up', ifKnown(`${count(up)} of ${count(status.nodes.length)}`)],
       ['Copies', ifKnown(status.fully_replicated ? 'Complete' : 'Not complete')],
+      ['Partitions without a standby', ifKnown(count(status.partitions_without_standby))],
       ['Latest window', status.published ?? '–'],
       ['Its publish lag', recent.length > 0 ? duration(lagOf(recent.at(-1))) : '–'],
       ['Backlog', ifKnown(bytes(status.backlog_bytes))]),
     card({ name: 'next-window', title: 'Next window' }, note(status.blocked_by)),
+    status.budgets.length > 0 && budgetsCard(status),
     recent.length > 0 && card(
       { name: 'lag', title: 'Publish lag', hint: 'From when a window was due to close until it was published' },
       windowChart(recent, lagOf, duration)),
@@ -43,6 +45,18 @@ async function readRecent(api, latest) {
 
 function lagOf(summary) {
   return summary.published_at - summary.due_at;
+}
+
+function budgetsCard(status) {
+  const layout = [
+    { title: 'Resource', cell: (budget) => budget.resource },
+    { title: 'Needed', numeric: true, cell: (budget) => bytes(budget.needed_bytes) },
+    { title: 'Limit', numeric: true, cell: (budget) => bytes(budget.limit_bytes) },
+    { title: 'Fullest node', numeric: true, cell: (budget) => budget.node },
+  ];
+  const hint = 'After losing a node: the memory of the fullest node, and all disks together';
+  return card({ name: 'budgets', title: 'Memory and disk', hint },
+    table(layout, status.budgets), ...status.budgets.map((budget) => budget.warning && note(budget.warning)));
 }
 
 function nodesCard(status) {

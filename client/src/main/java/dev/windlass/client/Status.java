@@ -1,6 +1,7 @@
 package dev.windlass.client;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,20 @@ public record Status(
         String clock,
         long windowMs,
         int futureWindows,
-        List<Node> nodes) {
+        List<Node> nodes,
+        List<Budget> budgets) {
+
+    public Status {
+        budgets = Objects.requireNonNullElse(budgets, List.of());
+    }
+
+    /** What the cluster would need of {@code memory} or {@code disk} after losing a node. At the limit it refuses writes. */
+    public record Budget(
+            String resource,
+            int node,
+            long neededBytes,
+            long limitBytes,
+            @Nullable String warning) {}
 
     /** One node, with what it is busy with or what is wrong. */
     public record Node(
@@ -31,6 +45,11 @@ public record Status(
             String state,
             @Nullable String url,
             @Nullable String detail) {}
+
+    /** Says in words which budgets are nearly or quite used up. */
+    public List<String> warnings() {
+        return budgets.stream().map(Budget::warning).filter(Objects::nonNull).toList();
+    }
 
     public boolean isOnManualClock() {
         return "manual".equals(clock);

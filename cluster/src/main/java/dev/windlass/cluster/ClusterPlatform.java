@@ -1,9 +1,11 @@
 package dev.windlass.cluster;
 
 import dev.windlass.cluster.disk.DataDirectory;
+import dev.windlass.cluster.disk.DirectorySize;
 import dev.windlass.cluster.disk.LocalDisk;
 import dev.windlass.cluster.disk.MappedScratch;
 import dev.windlass.cluster.ledgers.BookKeeperLedgers;
+import dev.windlass.cluster.ledgers.DiskSpace;
 import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.cluster.metadata.Voter;
 import dev.windlass.cluster.metadata.ZooKeeperMetadata;
@@ -57,7 +59,12 @@ public final class ClusterPlatform implements AutoCloseable {
             BookKeeperLedgers ledgers = own(BookKeeperLedgers.start(config));
             ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
             PagePool pages = new PagePool(PagePool.DEFAULT_PAGE_BYTES, pageBytes, HugePages.orPlain());
-            LocalDisk disk = new LocalDisk(config.dataDir().resolve("copies"), ledgers.clusterName());
+            LocalDisk disk = new LocalDisk(
+                    config.dataDir().resolve("copies"),
+                    ledgers.clusterName(),
+                    config.self().host(),
+                    DiskSpace.of(config.dataDir())::spareBytes,
+                    own(DirectorySize.watch(BookKeeperLedgers.directoryOf(config))));
             this.platform = new Platform(scheduler, network, ledgers, metadata, scratch, pages, disk, known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();

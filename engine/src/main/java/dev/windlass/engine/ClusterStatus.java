@@ -1,6 +1,8 @@
 package dev.windlass.engine;
 
+import dev.windlass.engine.budget.Room;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +26,28 @@ public record ClusterStatus(
         long epoch,
         long backlogBytes,
         String blockedBy,
+        Reserves reserves,
         List<NodeStatus> nodes) {
 
     /** Returns the status that a node gives while it cannot be sure of the cluster's progress. */
     public static ClusterStatus unsure(ClockMode clock, long epoch, String cause, List<NodeStatus> nodes) {
-        return new ClusterStatus(false, false, null, null, clock, null, epoch, 0, cause, nodes);
+        return new ClusterStatus(false, false, null, null, clock, null, epoch, 0, cause, Reserves.UNKNOWN, nodes);
+    }
+
+    /**
+     * What the cluster has in hand for growth and for a failure.
+     *
+     * @param rooms one for each resource
+     * @param shortage the one for which writes are being refused, if any
+     * @param partitionsWithoutStandby those that a failure would have to restore from their journals
+     */
+    public record Reserves(List<Room> rooms, @Nullable Room shortage, int partitionsWithoutStandby) {
+        public static final Reserves UNKNOWN = new Reserves(List.of(), null, 0);
+
+        /** Says in words that one of the rooms is nearly or quite used up, if it is. */
+        public Optional<String> warningOf(Room room) {
+            return room.deservesWarning() || room.equals(shortage) ? Optional.of(room.warning()) : Optional.empty();
+        }
     }
 
     /** How one node is doing. {@code detail} says what it is busy with or what is wrong. */

@@ -39,7 +39,7 @@ public final class Node implements Engine {
         this.context = context;
         this.fibers = context.fibers();
         this.worker = new Worker(context);
-        this.gateway = new Gateway(context, worker.admission().outstanding());
+        this.gateway = new Gateway(context, worker.admission());
         this.reads = new Reads(context, worker::queriesOf);
         this.backups = new Backups(context, reads);
     }

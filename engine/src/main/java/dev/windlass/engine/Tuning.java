@@ -9,6 +9,7 @@ package dev.windlass.engine;
  * @param gridFromNodes from this many nodes on, messages travel through a grid of relays instead of directly
  * @param passRecordsPerNode an early pass of fewer records than these costs more in barriers than it saves
  * @param passBytes how much input a node takes into one pass, if its heap allows
+ * @param filterBytes how much a node spends on the filters of idempotency keys, if its pages allow
  * @param standbys where a second node keeps each partition ready
  */
 public record Tuning(
@@ -18,6 +19,7 @@ public record Tuning(
         int gridFromNodes,
         long passRecordsPerNode,
         long passBytes,
+        long filterBytes,
         Standbys standbys) {
     /** From this many nodes on, the voters own no partitions and are given no new copies. */
     public static final int SPARE_VOTERS_FROM_NODES = 40;
@@ -33,40 +35,103 @@ public record Tuning(
     }
 
     public static Tuning defaults() {
-        return new Tuning(1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000, 1L << 28, Standbys.IN_MEMORY);
+        return new Tuning(
+                1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000, 1L << 28, Long.MAX_VALUE, Standbys.IN_MEMORY);
     }
 
     public Tuning withBufferBytes(long bytes) {
         return new Tuning(
-                bytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, passBytes, standbys);
+                bytes,
+                cutEverySupersteps,
+                segmentBytes,
+                gridFromNodes,
+                passRecordsPerNode,
+                passBytes,
+                filterBytes,
+                standbys);
     }
 
     public Tuning withCutEverySupersteps(int supersteps) {
         return new Tuning(
-                bufferBytes, supersteps, segmentBytes, gridFromNodes, passRecordsPerNode, passBytes, standbys);
+                bufferBytes,
+                supersteps,
+                segmentBytes,
+                gridFromNodes,
+                passRecordsPerNode,
+                passBytes,
+                filterBytes,
+                standbys);
     }
 
     public Tuning withSegmentBytes(long bytes) {
         return new Tuning(
-                bufferBytes, cutEverySupersteps, bytes, gridFromNodes, passRecordsPerNode, passBytes, standbys);
+                bufferBytes,
+                cutEverySupersteps,
+                bytes,
+                gridFromNodes,
+                passRecordsPerNode,
+                passBytes,
+                filterBytes,
+                standbys);
     }
 
     public Tuning withGridFromNodes(int nodes) {
         return new Tuning(
-                bufferBytes, cutEverySupersteps, segmentBytes, nodes, passRecordsPerNode, passBytes, standbys);
+                bufferBytes,
+                cutEverySupersteps,
+                segmentBytes,
+                nodes,
+                passRecordsPerNode,
+                passBytes,
+                filterBytes,
+                standbys);
     }
 
     public Tuning withPassRecordsPerNode(long records) {
-        return new Tuning(bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, records, passBytes, standbys);
+        return new Tuning(
+                bufferBytes,
+                cutEverySupersteps,
+                segmentBytes,
+                gridFromNodes,
+                records,
+                passBytes,
+                filterBytes,
+                standbys);
     }
 
     public Tuning withPassBytes(long bytes) {
         return new Tuning(
-                bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, bytes, standbys);
+                bufferBytes,
+                cutEverySupersteps,
+                segmentBytes,
+                gridFromNodes,
+                passRecordsPerNode,
+                bytes,
+                filterBytes,
+                standbys);
+    }
+
+    public Tuning withFilterBytes(long bytes) {
+        return new Tuning(
+                bufferBytes,
+                cutEverySupersteps,
+                segmentBytes,
+                gridFromNodes,
+                passRecordsPerNode,
+                passBytes,
+                bytes,
+                standbys);
     }
 
     public Tuning withStandbys(Standbys kind) {
         return new Tuning(
-                bufferBytes, cutEverySupersteps, segmentBytes, gridFromNodes, passRecordsPerNode, passBytes, kind);
+                bufferBytes,
+                cutEverySupersteps,
+                segmentBytes,
+                gridFromNodes,
+                passRecordsPerNode,
+                passBytes,
+                filterBytes,
+                kind);
     }
 }

@@ -1,30 +1,35 @@
 package dev.windlass.cluster.disk;
 
+import com.google.common.hash.Hashing;
 import dev.windlass.engine.platform.Disk;
 import dev.windlass.engine.platform.Folder;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 
 /**
  * The {@link Disk} of local copies: a directory for each partition, inside one that is named for the cluster.
- *
- * <p>Copies only save time, so they leave the last of the disk to the ledgers.
  */
 public final class LocalDisk implements Disk {
-    private static final long MAX_RESERVE_BYTES = 2L << 30;
-    private static final int DISK_BYTES_PER_RESERVE_BYTE = 3;
-
     private final Path directory;
-    private final FileStore store;
-    private final long reserveBytes;
+    private final long device;
+    private final LongSupplier spareBytes;
+    private final LongSupplier ledgerBytes;
     private final Set<Integer> partitionsAtStart = new TreeSet<>();
 
-    /** Deletes whatever is under {@code root} that is not this cluster's, since its journals may look just the same. */
-    public LocalDisk(Path root, String cluster) throws IOException {
+    /**
+     * Deletes whatever is under {@code root} that is not this cluster's, since its journals may look just the same.
+     *
+     * @param host tells this machine from the other nodes'
+     * @param spareBytes what can be written before the ledgers count the disk as full
+     */
+    public LocalDisk(Path root, String cluster, String host, LongSupplier spareBytes, LongSupplier ledgerBytes)
+            throws IOException {
+        this.spareBytes = spareBytes;
+        this.ledgerBytes = ledgerBytes;
         this.directory = root.resolve(cluster);
         Files.createDirectories(directory);
         for (Path other : DurableFiles.list(root)) {
@@ -42,8 +47,9 @@ public final class LocalDisk implements Disk {
                 DurableFiles.deleteTree(folder);
             }
         }
-        this.store = Files.getFileStore(directory);
-        this.reserveBytes = Math.min(MAX_RESERVE_BYTES, store.getTotalSpace() / DISK_BYTES_PER_RESERVE_BYTE);
+        this.device = Hashing.murmur3_128()
+                .hashUnencodedChars(host + " " + Files.getAttribute(directory, "unix:dev"))
+                .asLong();
     }
 
     @Override
@@ -56,8 +62,13 @@ public final class LocalDisk implements Disk {
         return new LocalFolder(directory.resolve(Integer.toString(partition)), this::requireRoom);
     }
 
+    @Override
+    public Space space() {
+        return new Space(device, spareBytes.getAsLong(), ledgerBytes.getAsLong());
+    }
+
     private void requireRoom() throws IOException {
-        if (store.getUsableSpace() < reserveBytes) {
+        if (spareBytes.getAsLong() <= 0) {
             throw new IOException("The rest of the disk that holds " + directory + " is for the ledgers");
         }
     }

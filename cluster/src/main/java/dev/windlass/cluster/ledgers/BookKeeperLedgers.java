@@ -95,6 +95,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
+    public void setThrifty(boolean thrifty) {
+        supervisor.setThrifty(thrifty);
+    }
+
+    @Override
     public Copies copies() {
         // A node that is about to end must not let the cluster pass for fully replicated.
         return peers.config().known().departure().isDone() ? Copies.REPAIRING : supervisor.copies();

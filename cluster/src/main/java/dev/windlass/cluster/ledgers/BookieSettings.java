@@ -85,9 +85,12 @@ final class BookieSettings {
         settings.setGcWaitTime(60_000);
         settings.setGcOverreplicatedLedgerWaitTime(0, TimeUnit.SECONDS);
         settings.setVerifyMetadataOnGc(false);
-        settings.setMinorCompactionInterval(0);
-        settings.setMajorCompactionInterval(60);
-        settings.setMajorCompactionThreshold(0.5);
+        settings.setMinorCompactionInterval(60);
+        settings.setMinorCompactionThreshold(0.5);
+        // Only on demand. Raw links share their files with state, which never expires, and are the smaller part of
+        // them.
+        settings.setMajorCompactionInterval(Integer.MAX_VALUE);
+        settings.setMajorCompactionThreshold(0.95);
         // The default, 1,000 entries a second, takes minutes to free one file of small entries.
         settings.setIsThrottleByBytes(true);
         settings.setCompactionRateByBytes(64 << 20);

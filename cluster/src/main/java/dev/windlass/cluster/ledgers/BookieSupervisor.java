@@ -38,6 +38,7 @@ final class BookieSupervisor implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private final RareLog waiting = new RareLog(LOG);
     private volatile @Nullable Run run;
+    private volatile boolean thrifty;
 
     /** How many times in a row the store has failed for a reason other than a full disk. */
     private int failures;
@@ -69,6 +70,10 @@ final class BookieSupervisor implements AutoCloseable {
             noteFailure(e);
         }
         thread.start();
+    }
+
+    void setThrifty(boolean wanted) {
+        thrifty = wanted;
     }
 
     Copies copies() {
@@ -113,7 +118,7 @@ final class BookieSupervisor implements AutoCloseable {
     private void check(Run current) {
         try {
             current.bookie().requireHealthy();
-            current.bookie().collectGarbage(peers.config().spaced(COLLECTION_INTERVAL));
+            current.bookie().collectGarbage(peers.config().spaced(COLLECTION_INTERVAL), thrifty || space.isFull());
             if (current.repairer().isComplete()) {
                 directory.discardDamagedStore();
             }

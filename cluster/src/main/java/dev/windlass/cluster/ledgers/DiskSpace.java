@@ -10,10 +10,10 @@ import java.util.function.LongSupplier;
  *
  * @param reserveBytes is kept free, for flushing what has been confirmed, for sealing, for compaction and for ZooKeeper
  */
-record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
+public record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
     private static final long MAX_RESERVE_BYTES = 512L << 20;
 
-    static DiskSpace of(Path directory) {
+    public static DiskSpace of(Path directory) {
         File file = directory.toFile();
         return new DiskSpace(file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / 4));
     }
@@ -21,6 +21,11 @@ record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
     /** The files being written cannot be freed, so on a small disk they must be small, or it would stay full. */
     long fileMib() {
         return Math.max(2, (reserveBytes >> 20) / 16);
+    }
+
+    /** Returns what can be written before the disk is full. */
+    public long spareBytes() {
+        return Math.max(0, freeBytes.getAsLong() - reserveBytes);
     }
 
     boolean isFull() {

@@ -75,10 +75,10 @@ final class LocalBookie implements AutoCloseable {
      * Starts to free the space of deleted ledgers, unless that was done within the interval. BookKeeper's own timer would not do:
      * it waits one interval longer for each bookie that this process has ever started.
      */
-    void collectGarbage(Duration interval) {
+    void collectGarbage(Duration interval, boolean thrifty) {
         if (System.nanoTime() - lastCollectionNanos >= interval.toNanos()) {
             lastCollectionNanos = System.nanoTime();
-            storage.forceGC();
+            storage.forceGC(/* forceMajor= */ thrifty, /* forceMinor= */ true);
         }
     }
 

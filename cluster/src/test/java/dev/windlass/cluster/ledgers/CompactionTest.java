@@ -6,6 +6,8 @@ import static dev.windlass.cluster.ledgers.Samples.write;
 import dev.windlass.engine.platform.Ledgers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +53,26 @@ class CompactionTest {
             TestCluster.await("the damaged file is compacted", () -> Files.notExists(log));
 
             assertHolds(cluster.node(2).seal(kept).join(), ENTRIES);
+        }
+    }
+
+    /** Expired links share their files with state that is kept, and are the smaller part of them. */
+    @Test
+    void aThriftyStoreFreesALedgerThatIsASmallPartOfItsFile(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            long kept = writeAndClose(cluster, 160);
+            long garbage = writeAndClose(cluster, 40);
+            cluster.stopAndDropJournal(2);
+            List<Path> logs = cluster.entryLogs(2);
+            cluster.start(2);
+            cluster.awaitComplete();
+
+            cluster.node(2).setThrifty(true);
+            cluster.node(2).delete(garbage).join();
+
+            TestCluster.await("the file is compacted", () -> logs.stream().anyMatch(Files::notExists));
+            cluster.stopAllBut(2);
+            assertHolds(cluster.node(2).seal(kept).join(), 160);
         }
     }
 

@@ -78,7 +78,20 @@ class StepsTest {
         List<ClusterStatus.NodeStatus> nodes = IntStream.range(0, list.size())
                 .mapToObj(id -> new ClusterStatus.NodeStatus(id, notUp.getOrDefault(id, NodeState.UP), 1, "is not up"))
                 .toList();
-        return new Readiness(list, new ClusterStatus(true, false, 0L, 1L, ClockMode.WALL, 0, 1, 0, "", nodes))
+        return new Readiness(
+                        list,
+                        new ClusterStatus(
+                                true,
+                                false,
+                                0L,
+                                1L,
+                                ClockMode.WALL,
+                                0,
+                                1,
+                                0,
+                                "",
+                                ClusterStatus.Reserves.UNKNOWN,
+                                nodes))
                 .obstacle();
     }
 

@@ -2,7 +2,10 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.budget.Loads;
+import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.state.Version;
@@ -13,9 +16,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Windows wait for the node with the most to restore. So a partition that has lost its owner goes to the node with the
  * warmest copy, and those without any go to as many nodes as possible. One that still has its owner is <em>handed over</em>:
- * it moves only once the new owner has it in memory.
+ * it moves only once the new owner has it in memory. No partition goes where it does not fit, if there is any other place.
  *
  * <p>In a large cluster the voters get none. With their own work on top they would be last at every barrier, and the
  * death of one would cost an election and then a restore.
@@ -37,6 +42,7 @@ final class Assignment {
     private final Plan old;
     private final List<Plan.Member> members;
     private final Copies copies;
+    private final Loads loads;
 
     /** Those of the members that are to own partitions. */
     private final Map<Integer, Share> shares = new TreeMap<>();
@@ -58,14 +64,20 @@ final class Assignment {
         int size() {
             return kept.size() + received.size();
         }
+
+        List<Integer> all() {
+            return Stream.concat(kept.stream(), received.stream()).toList();
+        }
     }
 
     /** The members are in the order of their nodes. {@code retiring} nodes are to own nothing, unless all members are. */
-    Assignment(Plan old, List<Plan.Member> members, Set<Integer> retiring, Copies copies) {
+    Assignment(Plan old, List<Plan.Member> members, Set<Integer> retiring, Copies copies, Loads loads) {
+        this.loads = loads;
         this.old = old;
         this.members = members;
         this.copies = copies;
-        workers(old, members, retiring).forEach(node -> shares.put(node, new Share(node)));
+        workers(old, members.stream().map(Plan.Member::node).toList(), retiring)
+                .forEach(node -> shares.put(node, new Share(node)));
         Set<Integer> keepers = old.members().stream()
                 .filter(new HashSet<>(members)::contains)
                 .map(Plan.Member::node)
@@ -100,9 +112,13 @@ final class Assignment {
         List<Handover> handovers = new ArrayList<>();
         for (Share share : leaving.values()) {
             for (int partition : share.kept()) {
-                Share to = Collections.min(after.values(), BY_SIZE.thenComparing(warmestFirst(partition)));
-                to.received().add(partition);
-                handovers.add(new Handover(partition, to.node()));
+                after.values().stream()
+                        .filter(to -> hasRoom(to, partition))
+                        .min(BY_SIZE.thenComparing(warmestFirst(partition)))
+                        .ifPresent(to -> {
+                            to.received().add(partition);
+                            handovers.add(new Handover(partition, to.node()));
+                        });
             }
         }
         while (true) {
@@ -117,6 +133,10 @@ final class Assignment {
                     .flatMap(share -> share.kept().stream())
                     .max(Comparator.comparing(candidate -> copies.warmth(needy.node(), candidate)))
                     .orElseThrow();
+            if (!hasRoom(needy, partition)) {
+                after.remove(needy.node());
+                continue;
+            }
             after.values().forEach(share -> share.kept().remove(Integer.valueOf(partition)));
             needy.received().add(partition);
             handovers.add(new Handover(partition, needy.node()));
@@ -141,6 +161,14 @@ final class Assignment {
         return new Plan(epoch, old.shape(), members, owners, ownedSince, grid, base, resume);
     }
 
+    /** Returns a node that the {@link #next} plan, once made, has given more than fits. */
+    Optional<Room> overload() {
+        return shares.values().stream()
+                .filter(share -> !share.received().isEmpty() && !loads.fit(share.node(), share.all()))
+                .map(share -> loads.roomOf(share.node(), share.all()))
+                .findFirst();
+    }
+
     /** Those with a copy go first, so that the others even out what the copies have not. */
     private List<Handover> placeOrphans() {
         Comparator<Share> leastToRestore =
@@ -150,11 +178,16 @@ final class Assignment {
                 .sorted(Comparator.comparing(partition -> holdersOf(partition).isEmpty()))
                 .toList();
         for (int partition : warmFirst) {
-            List<Share> holders = holdersOf(partition);
+            List<Share> holders = holdersOf(partition).stream()
+                    .filter(share -> hasRoom(share, partition))
+                    .toList();
             // After a restart of all nodes, a standby has the journal's last records on its disk, and the owner has
             // not.
             Share to = holders.isEmpty()
-                    ? Collections.min(shares.values(), leastToRestore)
+                    ? Collections.min(
+                            shares.values(),
+                            Comparator.<Share, Boolean>comparing(share -> !hasRoom(share, partition))
+                                    .thenComparing(leastToRestore))
                     : Collections.min(
                             holders,
                             warmestFirst(partition)
@@ -164,6 +197,12 @@ final class Assignment {
             moves.add(new Handover(partition, to.node()));
         }
         return moves;
+    }
+
+    private boolean hasRoom(Share share, int partition) {
+        return loads.fit(
+                share.node(),
+                Stream.concat(share.all().stream(), Stream.of(partition)).toList());
     }
 
     private List<Share> holdersOf(int partition) {
@@ -177,14 +216,17 @@ final class Assignment {
         return Comparator.comparing(share -> copies.warmth(share.node(), partition), Comparator.reverseOrder());
     }
 
-    private static List<Integer> workers(Plan old, List<Plan.Member> members, Set<Integer> retiring) {
+    /** Returns the nodes that would own partitions if all were up. */
+    static List<Integer> workersIfAllUp(Plan plan, Lineup lineup) {
+        return workers(plan, lineup.nodes().boxed().toList(), lineup.retiring());
+    }
+
+    private static List<Integer> workers(Plan old, List<Integer> members, Set<Integer> retiring) {
         int voters = EngineSettings.voters(Tuning.SPARE_VOTERS_FROM_NODES);
         boolean wereSpared = old.epoch() > 0 && old.ownerNodes()[0] >= voters;
         boolean spare = members.size() >= Tuning.SPARE_VOTERS_FROM_NODES - (wereSpared ? MISSING_NODES_BORNE : 0);
-        List<Integer> able = members.stream()
-                .map(Plan.Member::node)
-                .filter(node -> !spare || node >= voters)
-                .toList();
+        List<Integer> able =
+                members.stream().filter(node -> !spare || node >= voters).toList();
         return retiring.containsAll(able)
                 ? able
                 : able.stream().filter(node -> !retiring.contains(node)).toList();

@@ -119,7 +119,14 @@ final class Blame {
         Set<Integer> stuck = matching(
                 live,
                 (node, report) -> members.contains(node) && !report.trouble().isEmpty());
-        return stuck.size() == 1 && members.size() > 1 ? stuck : Set.of();
+        return stuck.size() == 1 && members.size() > 1 && canWriteLedgers(live) ? stuck : Set.of();
+    }
+
+    /** Tells whether full disks leave enough of the live nodes for a ledger's copies. */
+    static boolean canWriteLedgers(Map<Integer, Report> live) {
+        return matching(live, (_, report) -> report.copies() != Ledgers.Copies.DISK_FULL)
+                        .size()
+                >= Math.min(MIN_NODES_WITH_ROOM, live.size());
     }
 
     /**

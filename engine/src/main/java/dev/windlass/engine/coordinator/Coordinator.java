@@ -51,6 +51,7 @@ final class Coordinator {
     private final Blame blame;
     private final Planner planner;
     private final Placement placement;
+    private final Budget budget;
     private final WallCloser wallCloser;
     private final HistoryPages pages;
     private final Signal news;
@@ -80,11 +81,18 @@ final class Coordinator {
         this.roster = new Roster(fibers::now, node.lineup(), succession.predecessor(), succession.starvation());
         this.tenure = new Tenure(roster, node.id());
         this.committer = new Committer(node, roster);
-        this.placement = new Placement(node, roster);
+        this.budget = new Budget(node, roster);
+        this.placement = new Placement(node, roster, budget);
         this.herald = new Herald(
-                node, roster, placement, cell::value, () -> Optional.ofNullable(committer.batch()), () -> wroteAt);
+                node,
+                roster,
+                placement,
+                budget,
+                cell::value,
+                () -> Optional.ofNullable(committer.batch()),
+                () -> wroteAt);
         this.blame = new Blame(roster);
-        this.planner = new Planner(node, roster, new Membership(roster, blame), placement);
+        this.planner = new Planner(node, roster, new Membership(roster, blame), placement, budget);
         this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
         this.pages = new HistoryPages(fibers, node.platform().metadata());
         this.news = new Signal(fibers);
@@ -95,6 +103,7 @@ final class Coordinator {
     String run() {
         Scope rounds = fibers.newScope();
         rounds.spawn(this::keepRounds);
+        rounds.spawn(budget.footprints()::keepStored);
         try {
             while (true) {
                 Optional<String> reason = tenure.reasonToResign(cell.value().plan(), planner.hasPlanned());
@@ -234,6 +243,7 @@ final class Coordinator {
                 committer.batch(),
                 planner.failure(),
                 planner.isCancelled(),
+                budget.reserves(placement.unprotected()),
                 leastEcho);
     }
 
@@ -245,6 +255,7 @@ final class Coordinator {
             next = proposals.remove().apply(next);
         }
         next = wallCloser.advance(next);
+        budget.review(stored.plan());
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
         }

@@ -29,6 +29,7 @@ record Diagnosis(
         @Nullable Batch batch,
         String failure,
         boolean cancelled,
+        ClusterStatus.Reserves reserves,
         long leastEcho) {
     static final long ANY_ECHO = 0;
 
@@ -41,6 +42,7 @@ record Diagnosis(
                 .toList();
         return new ClusterStatus(
                 !control.progress().isRestoring()
+                        && reserves.shortage() == null
                         && roster.all(plan, report -> report.input().accepting()),
                 !roster.lineup().changing()
                         && nodes.stream().allMatch(node -> node.state() == ClusterStatus.NodeState.UP),
@@ -54,7 +56,10 @@ record Diagnosis(
                                 .map(report -> report.input().backlogBytes())
                                 .orElse(0L))
                         .sum(),
-                blocker(clusterTime),
+                reserves.shortage() == null
+                        ? blocker(clusterTime)
+                        : reserves.shortage().refusal() + ". " + blocker(clusterTime),
+                reserves,
                 nodes);
     }
 

@@ -23,6 +23,7 @@ final class Herald {
     private final NodeContext node;
     private final Roster roster;
     private final Placement placement;
+    private final Budget budget;
     private final Supplier<Control> control;
     private final Supplier<Optional<Batch>> batch;
     private final LongSupplier wroteAt;
@@ -34,12 +35,14 @@ final class Herald {
             NodeContext node,
             Roster roster,
             Placement placement,
+            Budget budget,
             Supplier<Control> control,
             Supplier<Optional<Batch>> batch,
             LongSupplier wroteAt) {
         this.node = node;
         this.roster = roster;
         this.placement = placement;
+        this.budget = budget;
         this.control = control;
         this.batch = batch;
         this.wroteAt = wroteAt;
@@ -96,7 +99,8 @@ final class Herald {
                         target,
                         common.with(
                                 lacksPlan(target) ? plan : null,
-                                placement.dutiesOf(target, plan).orElse(null))));
+                                placement.dutiesOf(target, plan).orElse(null),
+                                budget.allowanceOf(target).orElse(null))));
         return sequence;
     }
 
@@ -121,6 +125,7 @@ final class Herald {
                 roster.nodes().filter(roster::isDown).toArray(),
                 null,
                 batch.get().orElse(null),
+                null,
                 null);
     }
 }

@@ -45,10 +45,7 @@ final class Membership {
             return Optional.empty();
         }
         Set<Plan.Member> current = new HashSet<>(plan.members());
-        List<Plan.Member> live = roster.nodes()
-                .boxed()
-                .flatMap(node -> roster.live(node).map(report -> new Plan.Member(node, report.incarnation())).stream())
-                .toList();
+        List<Plan.Member> live = everyone();
         int nodes = roster.lineup().count();
         if (live.stream().noneMatch(current::contains)) {
             // A few nodes could neither read nor hold all of the state.
@@ -73,6 +70,14 @@ final class Membership {
         boolean admit = 2 * survivors.size() < wanted.size()
                 || (!failing && ((lull && !moreMayCome) || joinersWaiting.hasReached(MAX_LULL_WAIT_ROUNDS)));
         return Optional.of(admit ? wanted : survivors);
+    }
+
+    /** Returns all processes that answer, whatever their health. */
+    List<Plan.Member> everyone() {
+        return roster.nodes()
+                .boxed()
+                .flatMap(node -> roster.live(node).map(report -> new Plan.Member(node, report.incarnation())).stream())
+                .toList();
     }
 
     /** Notes that one plan has replaced another. */

@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
@@ -26,6 +27,7 @@ final class Placement {
 
     private final NodeContext node;
     private final Roster roster;
+    private final Budget budget;
     private final Standbys standbys;
     private final Timeout sinceReview;
     private final Timeout sinceLoss;
@@ -35,7 +37,8 @@ final class Placement {
     private boolean allReady;
     private int unprotected;
 
-    Placement(NodeContext node, Roster roster) {
+    Placement(NodeContext node, Roster roster, Budget budget) {
+        this.budget = budget;
         this.node = node;
         this.roster = roster;
         this.standbys = new Standbys(node.settings().partitions());
@@ -50,7 +53,7 @@ final class Placement {
         roster.nodes()
                 .filter(other -> roster.live(other).filter(Report::leaving).isPresent())
                 .forEach(leaving::add);
-        return new Assignment(plan, members, leaving, Copies.reportedTo(roster));
+        return new Assignment(plan, members, leaving, Copies.reportedTo(roster), budget.loads());
     }
 
     /** Brings the duties up to date with the stored plan and the latest reports. */
@@ -104,7 +107,7 @@ final class Placement {
 
     /** A node that only restarts stays a standby, since it will be back with its copies. */
     private List<Integer> candidates(Plan plan, Copies copies) {
-        return new Assignment(plan, plan.members(), roster.lineup().retiring(), copies).workers();
+        return new Assignment(plan, plan.members(), roster.lineup().retiring(), copies, Loads.UNKNOWN).workers();
     }
 
     private boolean isReviewed(Plan plan) {

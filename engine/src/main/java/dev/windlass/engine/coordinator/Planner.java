@@ -1,11 +1,13 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ final class Planner {
     private final Roster roster;
     private final Membership membership;
     private final Placement placement;
+    private final Budget budget;
     private final Backoff retries;
     private boolean hasPlanned;
     private boolean cancelled;
@@ -30,7 +33,8 @@ final class Planner {
     private String failure = "";
     private boolean awaitsRetry;
 
-    Planner(NodeContext node, Roster roster, Membership membership, Placement placement) {
+    Planner(NodeContext node, Roster roster, Membership membership, Placement placement, Budget budget) {
+        this.budget = budget;
         this.placement = placement;
         this.node = node;
         this.roster = roster;
@@ -86,16 +90,32 @@ final class Planner {
                     .findFirst()
                     .ifPresent(this::noteFailure);
         }
-        boolean renew = !hasPlanned || (awaitsRetry && !retries.isWaiting()) || placement.isTimeToHandOver(plan, lull);
-        return membership
-                .choose(plan, lull)
-                .filter(members -> renew || !members.equals(plan.members()))
-                .map(members -> {
-                    Control kept = mayGoOn(control.passes(), members) ? control : control.afresh();
-                    return placement
-                            .assignment(plan, members)
-                            .next(members.size() >= node.tuning().gridFromNodes(), kept.base(), kept.cut());
-                });
+        // Without room on the disks, another attempt would fail like the last.
+        boolean retry = awaitsRetry && !retries.isWaiting() && (cancelled || budget.canWriteLedgers());
+        boolean renew = !hasPlanned || retry || placement.isTimeToHandOver(plan, lull);
+        Predicate<List<Plan.Member>> isDue = members -> renew || !members.equals(plan.members());
+        budget.setOverload(null);
+        Optional<List<Plan.Member>> chosen = membership.choose(plan, lull).filter(isDue);
+        if (chosen.isEmpty()) {
+            return Optional.empty();
+        }
+        Optional<Plan> next = planFor(chosen.get(), control);
+        if (next.isPresent()) {
+            return next;
+        }
+        // A node that is slow, or has only just returned, is better than no place at all.
+        budget.setOverload(null);
+        return Optional.of(membership.everyone()).filter(isDue).flatMap(everyone -> planFor(everyone, control));
+    }
+
+    /** Returns nothing if the partitions do not fit into these members' memory. */
+    private Optional<Plan> planFor(List<Plan.Member> members, Control control) {
+        Control kept = mayGoOn(control.passes(), members) ? control : control.afresh();
+        Assignment assignment = placement.assignment(control.plan(), members);
+        Plan next = assignment.next(members.size() >= node.tuning().gridFromNodes(), kept.base(), kept.cut());
+        Optional<Room> overload = assignment.overload();
+        budget.setOverload(overload.orElse(null));
+        return overload.isEmpty() ? Optional.of(next) : Optional.empty();
     }
 
     /** A job that failed may have been mended since, and must not go on from the old code's work. */

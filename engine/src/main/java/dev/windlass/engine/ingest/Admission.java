@@ -23,6 +23,7 @@ public final class Admission {
     private final NodeContext node;
     private final Supplier<List<InputLog>> logs;
     private final Outstanding outstanding;
+    private final Credit credit;
     private final KeyRoom keyRoom;
 
     /** {@code logs} gives the open input logs of this node. */
@@ -30,11 +31,16 @@ public final class Admission {
         this.node = node;
         this.logs = logs;
         this.outstanding = outstanding;
+        this.credit = new Credit(node, outstanding);
         this.keyRoom = new KeyRoom(node, () -> logs.get().size());
     }
 
     public Outstanding outstanding() {
         return outstanding;
+    }
+
+    public Credit credit() {
+        return credit;
     }
 
     public long backlogBytes() {
@@ -47,6 +53,11 @@ public final class Admission {
         return sum(log -> log.backlog().bytes(firstOpen)) >= PassSize.bytesForNode(node);
     }
 
+    /** Returns the pages that the filters of idempotency keys take. */
+    public long filterBytes() {
+        return keyRoom.filterBytes();
+    }
+
     KeyRoom keyRoom() {
         return keyRoom;
     }
@@ -54,9 +65,12 @@ public final class Admission {
     /** Lets in a new submission, whose accepted input is given in the order of its windows, or throws. */
     void admit(String key, List<Part> parts) {
         long window = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
+        long bytes = Backlog.bytesOf(parts);
+        credit.require(key, window, bytes, backlogBytes());
         requireRoomForKey(key, window, parts);
         requireRoomForInput(key, window, parts);
         keyRoom.rate().take();
+        credit.spend(bytes);
     }
 
     private void requireRoomForKey(String key, long window, List<Part> parts) {

@@ -35,7 +35,7 @@ final class KeyRoom {
         this.node = node;
         this.pool = node.platform().pages();
         this.partitions = partitions;
-        this.filterRoom = pool.capacityBytes() / PAGE_BYTES_PER_FILTER_BYTE;
+        this.filterRoom = Math.min(node.tuning().filterBytes(), pool.capacityBytes() / PAGE_BYTES_PER_FILTER_BYTE);
         long seconds = Math.max(1, node.settings().keyRetention().toSeconds());
         this.rate = new KeyRate(
                 node.fibers()::now,
@@ -62,6 +62,10 @@ final class KeyRoom {
         return Math.min(
                 node.tuning().segmentBytes() / SEGMENT_PER_MOVED_BYTE,
                 recentBytes() / ROOM_PER_MOVED_BYTE / Math.max(1, partitions.getAsInt()));
+    }
+
+    long filterBytes() {
+        return filterBytes;
     }
 
     boolean hasRoomForFilter(long bytes) {

@@ -24,12 +24,14 @@ import dev.windlass.engine.read.RoutedWindow;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** Runs a job window by window. One thread at a time runs windows, and any thread may read those that have run. */
@@ -43,6 +45,7 @@ public final class LocalRunner implements AutoCloseable {
     private final Options options;
     private final Scratch scratch = OffHeapRegion::new;
     private final Arena memory = Arena.ofShared();
+    private final AtomicLong allocatedBytes = new AtomicLong();
     private final List<CarriedState> states;
     private final NavigableMap<Long, long[]> totals = Collections.synchronizedNavigableMap(new TreeMap<>());
     private long latestWindow = CarriedState.NO_WINDOW;
@@ -52,7 +55,7 @@ public final class LocalRunner implements AutoCloseable {
     public LocalRunner(JobPlan job, Options options) {
         this.catalog = Catalog.of(job);
         this.options = options;
-        PagePool pool = new PagePool(PagePool.DEFAULT_PAGE_BYTES, Long.MAX_VALUE, memory);
+        PagePool pool = new PagePool(PagePool.DEFAULT_PAGE_BYTES, options.pageBytes(), this::allocate);
         this.states = IntStream.range(0, options.partitions())
                 .mapToObj(partition -> new CarriedState(job, partition, options.partitions(), pool, Folder.NONE))
                 .toList();
@@ -162,6 +165,15 @@ public final class LocalRunner implements AutoCloseable {
         return new WindowRun(supersteps, messages, work);
     }
 
+    /** A cluster lets in only the input that will fit. Here nobody could add memory, so the window fails. */
+    private MemorySegment allocate(long bytes, long alignment) {
+        if (allocatedBytes.addAndGet(bytes) > options.pageBytes()) {
+            throw EngineException.jobFailed(
+                    "The state needs more than the " + (options.pageBytes() >> 20) + " MiB of memory that it may take");
+        }
+        return memory.allocate(bytes, alignment);
+    }
+
     private List<List<Rows>> deal(List<Rows> batches) {
         List<List<Rows>> inputs = new ArrayList<>();
         states.forEach(_ -> inputs.add(new ArrayList<>()));
@@ -208,26 +220,32 @@ public final class LocalRunner implements AutoCloseable {
      *
      * @param restoreAtEverySuperstep saves the loop before each step, drops it and restores it, as a crash would
      * @param keptWindows how many of the latest windows can be read
+     * @param pageBytes the most that the state may take; past that a window fails, and the runner can only be closed
      */
-    public record Options(int partitions, boolean restoreAtEverySuperstep, long keptWindows, int maxSupersteps) {
+    public record Options(
+            int partitions, boolean restoreAtEverySuperstep, long keptWindows, int maxSupersteps, long pageBytes) {
         public static Options defaults() {
-            return new Options(8, false, Long.MAX_VALUE, EngineSettings.DEFAULT_MAX_SUPERSTEPS);
+            return new Options(8, false, Long.MAX_VALUE, EngineSettings.DEFAULT_MAX_SUPERSTEPS, Long.MAX_VALUE);
         }
 
         public Options withPartitions(int count) {
-            return new Options(count, restoreAtEverySuperstep, keptWindows, maxSupersteps);
+            return new Options(count, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes);
         }
 
         public Options withRestoreAtEverySuperstep(boolean restore) {
-            return new Options(partitions, restore, keptWindows, maxSupersteps);
+            return new Options(partitions, restore, keptWindows, maxSupersteps, pageBytes);
         }
 
         public Options withKeptWindows(long count) {
-            return new Options(partitions, restoreAtEverySuperstep, count, maxSupersteps);
+            return new Options(partitions, restoreAtEverySuperstep, count, maxSupersteps, pageBytes);
         }
 
         public Options withMaxSupersteps(int limit) {
-            return new Options(partitions, restoreAtEverySuperstep, keptWindows, limit);
+            return new Options(partitions, restoreAtEverySuperstep, keptWindows, limit, pageBytes);
+        }
+
+        public Options withPageBytes(long bytes) {
+            return new Options(partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, bytes);
         }
     }
 }

@@ -56,6 +56,11 @@ public final class PageLog implements AutoCloseable {
         return end;
     }
 
+    /** Returns how many of the bytes that are kept are in files. */
+    public long spilledBytes() {
+        return (firstInMemory - firstPage) << pageShift;
+    }
+
     /** Adds all of the bytes, or if it throws none. */
     public void append(byte[] source) {
         int length = source.length;

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of one node's pages. It takes memory from the system as it is needed, and keeps it, because touching memory for the
@@ -19,6 +20,7 @@ public final class PagePool {
     private final long capacityBytes;
     private final SegmentAllocator system;
     private final Deque<MemorySegment> free = new ArrayDeque<>();
+    private final @Nullable PagePool parent;
     private volatile long usedBytes;
     private volatile long reservedBytes;
 
@@ -31,12 +33,22 @@ public final class PagePool {
      * @param system gives memory that it has touched, and that lasts as long as the pool is used
      */
     public PagePool(int pageBytes, long capacityBytes, SegmentAllocator system) {
+        this(pageBytes, capacityBytes, system, null);
+    }
+
+    private PagePool(int pageBytes, long capacityBytes, SegmentAllocator system, @Nullable PagePool parent) {
         if (Integer.bitCount(pageBytes) != 1 || pageBytes < Long.BYTES) {
             throw new IllegalArgumentException("A page cannot have " + pageBytes + " bytes");
         }
         this.pageBytes = pageBytes;
         this.capacityBytes = capacityBytes;
         this.system = system;
+        this.parent = parent;
+    }
+
+    /** Returns a pool that borrows this one's pages, so that its {@link #usedBytes} are those of one user. */
+    public PagePool newAccount() {
+        return new PagePool(pageBytes, capacityBytes, system, this);
     }
 
     public int pageBytes() {
@@ -75,6 +87,13 @@ public final class PagePool {
 
     /** Returns a page that may hold anything. */
     public MemorySegment take() {
+        if (parent != null) {
+            MemorySegment page = parent.take();
+            synchronized (this) {
+                usedBytes += pageBytes;
+            }
+            return page;
+        }
         while (true) {
             synchronized (this) {
                 MemorySegment page = free.pollFirst();
@@ -89,7 +108,11 @@ public final class PagePool {
 
     /** Takes back a page, to which the caller keeps no reference. */
     public synchronized void give(MemorySegment page) {
-        free.addFirst(page);
+        if (parent != null) {
+            parent.give(page);
+        } else {
+            free.addFirst(page);
+        }
         usedBytes -= pageBytes;
     }
 }

@@ -9,4 +9,15 @@ public interface Disk {
 
     /** Returns a partition's files. It does not block. */
     Folder folderOf(int partition);
+
+    /** It does not block. */
+    Space space();
+
+    /**
+     * The room on the whole disk, which the copies share with the ledgers.
+     *
+     * @param device the same for nodes that share a disk
+     * @param freeBytes what can be written before the disk counts as full
+     */
+    record Space(long device, long freeBytes, long ledgerBytes) {}
 }

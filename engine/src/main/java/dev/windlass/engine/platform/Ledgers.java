@@ -43,6 +43,9 @@ public interface Ledgers {
     /** Names the nodes that seem to be down, so that no time is lost on them. It replaces the last such hint. */
     void avoid(Set<Integer> nodes);
 
+    /** Says whether this node's store is to spend much work on freeing a little more of the deleted ledgers' space. */
+    void setThrifty(boolean thrifty);
+
     /** Tells what is known now about the copies that this node looks after. */
     Copies copies();
 

@@ -1,5 +1,6 @@
 package dev.windlass.engine.protocol;
 
+import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.wire.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan left out if the node has it already
  * @param batch what to run now, if anything
  * @param duties left out if they are to stay as they are
+ * @param allowance left out if it is to stay as it is
  */
 public record Directive(
         long term,
@@ -28,12 +30,24 @@ public record Directive(
         int[] downNodes,
         @Nullable Plan plan,
         @Nullable Batch batch,
-        @Nullable Duties duties)
+        @Nullable Duties duties,
+        @Nullable Allowance allowance)
         implements Message {
     /** Returns this directive with the parts that differ from node to node. */
-    public Directive with(@Nullable Plan lacked, @Nullable Duties own) {
+    public Directive with(@Nullable Plan lacked, @Nullable Duties own, @Nullable Allowance granted) {
         return new Directive(
-                term, sequence, wantsReport, authority, starvation, progress, latest, downNodes, lacked, batch, own);
+                term,
+                sequence,
+                wantsReport,
+                authority,
+                starvation,
+                progress,
+                latest,
+                downNodes,
+                lacked,
+                batch,
+                own,
+                granted);
     }
 
     /** What lets a node serve clients. {@code ageMillis} is how long ago the coordinator last proved its office. */

@@ -1,5 +1,6 @@
 package dev.windlass.engine.protocol;
 
+import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.wire.Message;
 import java.util.List;
@@ -32,6 +33,7 @@ public record Report(
         int[] unreachable,
         Ledgers.Copies copies,
         List<Copy> replicas,
+        Usage usage,
         boolean leaving,
         long standardWorkMillis,
         String trouble)

@@ -54,8 +54,12 @@ final class DiskCopy {
         return Math.max(minTailBytes, imageBytes / IMAGE_BYTES_PER_TAIL_BYTE);
     }
 
-    /** Returns about how much memory the copy would take. */
-    long memoryBytes() {
+    boolean hasImage() {
+        return imageBytes > 0;
+    }
+
+    /** Returns the size of the image and the tail, which is also about how much memory the copy would take. */
+    long bytes() {
         return imageBytes + tail.bytes();
     }
 
@@ -94,6 +98,13 @@ final class DiskCopy {
 
     void deleteDraft() {
         folder.delete(DRAFT);
+    }
+
+    /** Deletes the image and the tail, and leaves the spilled pages, which a copy in memory may be using. */
+    void deleteImage() {
+        folder.delete(IMAGE);
+        imageBytes = 0;
+        tail.delete();
     }
 
     /** Deletes every file, which no copy in memory may still be using. */

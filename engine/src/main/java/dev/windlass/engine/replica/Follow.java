@@ -1,10 +1,11 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.wire.Request;
 
 /** Asks a partition's owner how far its state journal reaches. The records themselves are read from the ledgers. */
 public record Follow(int partition) implements Request<Follow.End> {
     /** {@code published} is the last window that was published when the journal had this outline. */
-    public record End(JournalView.Outline journal, long published) {}
+    public record End(JournalView.Outline journal, long published, Footprint footprint) {}
 }

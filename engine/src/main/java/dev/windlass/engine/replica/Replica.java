@@ -1,6 +1,7 @@
 package dev.windlass.engine.replica;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.log.Attachment;
@@ -8,6 +9,7 @@ import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
 import dev.windlass.engine.page.DamagedCopy;
+import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.QueryQueue;
@@ -41,11 +43,14 @@ public final class Replica {
     private final Fibers fibers;
     private final int partition;
     private final Folder folder;
+    private final PagePool pages;
+    private final CacheRoom room;
     private final DiskCopy disk;
     private final Permits user;
     private volatile @Nullable MemoryCopy memory;
     private volatile long diskRestsUntil = Long.MIN_VALUE;
     private boolean surveyed;
+    private boolean restoring;
 
     /** Whether the disk copy is known to come from this very journal. */
     private boolean matched;
@@ -57,13 +62,20 @@ public final class Replica {
     private boolean extendingTail;
 
     private long lastImageTry = CarriedState.NO_WINDOW;
+    private long spilledBytes;
+
+    /** As this node last heard it as a standby. */
+    private volatile Footprint atOwner;
 
     Replica(NodeContext node, int partition) {
         this.node = node;
         this.fibers = node.fibers();
         this.partition = partition;
         this.folder = node.platform().disk().folderOf(partition);
-        this.disk = new DiskCopy(folder, node.platform().pages(), node.tuning().segmentBytes());
+        this.pages = node.platform().pages().newAccount();
+        this.room = new CacheRoom(node.platform().disk());
+        this.atOwner = new Footprint(partition, 0, 0);
+        this.disk = new DiskCopy(folder, pages, node.tuning().segmentBytes());
         this.user = new Permits(fibers, 1);
     }
 
@@ -94,10 +106,11 @@ public final class Replica {
                 partition,
                 wasInMemory
                         ? "from memory"
-                        : "with " + (disk.memoryBytes() >> 20) + " MiB from the disk in " + (loaded - start) + " ms",
+                        : "with " + (disk.bytes() >> 20) + " MiB from the disk in " + (loaded - start) + " ms",
                 bytesRead[0] >> 10,
                 fibers.now() - loaded);
         copy.noteCheckpoint(Anchor.checkpointOf(journal));
+        restoring = false;
         return copy;
     }
 
@@ -129,11 +142,11 @@ public final class Replica {
         }
         requireInJournal(disk.end(), journal);
         boolean wasLong = disk.tailBytes() > disk.tailLimit();
-        return !diskRests()
+        return hasRoomOnDisk()
                 && isOnDisk(journal)
                 && journal.read(after(disk.end()), records -> {
                     fibers.compute(1, () -> onDisk(() -> records.forEach(disk::append)));
-                    return !diskRests() && (wasLong || disk.tailBytes() <= disk.tailLimit());
+                    return hasRoomOnDisk() && (wasLong || disk.tailBytes() <= disk.tailLimit());
                 });
     }
 
@@ -146,15 +159,25 @@ public final class Replica {
             onDisk(() -> copy.state().forgetBefore(horizon));
             spill(copy);
             copy.measure();
+            spilledBytes = copy.state().spilledBytes();
+            if (disk.bytes() > 0 && !room.keepsImages()) {
+                onDisk(disk::deleteImage);
+                lastImageTry = CarriedState.NO_WINDOW;
+            }
         });
         copy.notePublished(published);
+    }
+
+    /** Returns what the state takes while it is in memory. */
+    public Footprint footprint() {
+        return new Footprint(partition, pages.usedBytes(), spilledBytes);
     }
 
     /** Tells whether a new image would save a restore enough. If the state is not in memory, this is a guess. */
     public boolean wantsImage(JournalView journal, long published) {
         MemoryCopy copy = memory;
         boolean longTail = (copy == null ? disk.tailBytes() : copy.settledBytes()) > disk.tailLimit();
-        return surveyed && !diskRests() && published > lastImageTry && (longTail || !isOnDisk(journal));
+        return surveyed && published > lastImageTry && (longTail || !isOnDisk(journal)) && hasRoomOnDisk();
     }
 
     /** Replaces the disk copy with an image of the last window that has been {@linkplain #settle settled}. */
@@ -225,9 +248,41 @@ public final class Replica {
         matched = true;
     }
 
+    void expectRestore() {
+        restoring = true;
+    }
+
+    /** Tells whether an owner has yet to bring the state to the journal's end. */
+    boolean isRestoring() {
+        return restoring;
+    }
+
+    void noteOwners(Footprint footprint) {
+        atOwner = footprint;
+    }
+
     /** Returns about how much memory the state would take if it were loaded. */
     long memoryBytes() {
-        return disk.memoryBytes();
+        return atOwner.pageBytes() > 0 ? atOwner.pageBytes() : disk.bytes();
+    }
+
+    long imageAndTailBytes() {
+        return disk.bytes();
+    }
+
+    /** Returns about how large a standby's files are. Spilled pages lie in sparse files, so the disk cannot tell. */
+    long standbyBytes() {
+        return disk.bytes() + (hasSpilled() ? atOwner.spilledBytes() : 0);
+    }
+
+    /** Tells whether a whole further image may be written. */
+    boolean hasRoomOnDisk() {
+        long imageBytes = memory == null ? memoryBytes() : pages.usedBytes();
+        return !diskRests() && room.takes(imageBytes + (hasSpilled() ? 0 : atOwner.spilledBytes()));
+    }
+
+    private boolean hasSpilled() {
+        return memory != null || disk.hasImage();
     }
 
     /** Tells whether the journal goes on from the disk copy. */
@@ -249,7 +304,7 @@ public final class Replica {
     }
 
     private boolean hasRoomInTail() {
-        return !diskRests() && disk.tailBytes() <= 2 * disk.tailLimit();
+        return disk.tailBytes() <= 2 * disk.tailLimit() && hasRoomOnDisk();
     }
 
     /** Returns a copy in memory from which the journal goes on. */
@@ -319,11 +374,7 @@ public final class Replica {
 
     private MemoryCopy newCopy() {
         CarriedState state = new CarriedState(
-                node.catalog().job(),
-                partition,
-                node.settings().partitions(),
-                node.platform().pages(),
-                folder);
+                node.catalog().job(), partition, node.settings().partitions(), pages, folder);
         var _ = state.damage().thenRun(() -> condemned = true);
         return new MemoryCopy(state, new QueryQueue(state, node.platform().scheduler()));
     }

@@ -1,6 +1,8 @@
 package dev.windlass.engine.replica;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.budget.Footprint;
+import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
@@ -52,12 +54,46 @@ public final class Replicas {
         stopStandby(partition);
         owned.add(partition);
         held.add(partition);
+        replicaOf(partition).expectRestore();
         return replicaOf(partition);
     }
 
     /** Comes when a partition's owner has been stopped, which unloads the replica. */
     public void disown(int partition) {
         owned.remove(partition);
+    }
+
+    /** Unloads as many standbys as it takes to restore the partitions that have just been {@linkplain #own taken}. */
+    public void makeRoom() {
+        long excess = wantedPageBytes() - (long) (node.platform().pages().capacityBytes() * MemoryForecast.LIMIT_SHARE);
+        for (Map.Entry<Integer, Standby> standby : standbys.entrySet()) {
+            long bytes = replicaOf(standby.getKey()).footprint().pageBytes();
+            if (excess > 0 && bytes > 0) {
+                standby.getValue().giveWay();
+                excess -= bytes;
+            }
+        }
+    }
+
+    /** Returns the sizes of the owned partitions that are restored. */
+    public List<Footprint> footprints() {
+        return owned.stream()
+                .map(this::replicaOf)
+                .filter(replica -> !replica.isRestoring())
+                .map(Replica::footprint)
+                .toList();
+    }
+
+    /** Returns the size of the files that would be deleted to make room. */
+    public long cacheBytes() {
+        return owned.stream()
+                        .map(this::replicaOf)
+                        .mapToLong(Replica::imageAndTailBytes)
+                        .sum()
+                + standbys.keySet().stream()
+                        .map(this::replicaOf)
+                        .mapToLong(Replica::standbyBytes)
+                        .sum();
     }
 
     /** Starts and stops standbys, and deletes copies. */
@@ -73,10 +109,16 @@ public final class Replicas {
         }
         for (int partition : followed) {
             held.add(partition);
-            standbys.computeIfAbsent(partition, _ -> new Standby(node, partition, replicaOf(partition), heavyWork))
+            standbys.computeIfAbsent(
+                            partition,
+                            _ -> new Standby(node, partition, replicaOf(partition), heavyWork, this::wantedPageBytes))
                     .setTakingOver(loaded.contains(partition));
         }
-        for (int partition : notOwned(duties.delete())) {
+        boolean keepsIdleCopies = new CacheRoom(node.platform().disk()).keepsStandbys();
+        for (int partition : notOwned(
+                keepsIdleCopies
+                        ? duties.delete()
+                        : held.stream().mapToInt(Integer::intValue).toArray())) {
             if (!followed.contains(partition) && held.remove(partition)) {
                 whenIdle(partition, Replica::delete);
             }
@@ -99,6 +141,23 @@ public final class Replicas {
                 .flatMap(Replica::memory)
                 .filter(copy -> window <= copy.published())
                 .map(MemoryCopy::queries);
+    }
+
+    /** A partition of which this node knows nothing is taken to be as large as its largest. */
+    private long wantedPageBytes() {
+        long largest = replicas.values().stream()
+                .mapToLong(replica -> replica.footprint().pageBytes())
+                .max()
+                .orElse(0);
+        return node.platform().pages().usedBytes()
+                + owned.stream()
+                        .map(this::replicaOf)
+                        .filter(Replica::isRestoring)
+                        .mapToLong(replica -> Math.max(
+                                0,
+                                (replica.memoryBytes() > 0 ? replica.memoryBytes() : largest)
+                                        - replica.footprint().pageBytes()))
+                        .sum();
     }
 
     private void stopStandby(int partition) {

@@ -2,6 +2,7 @@ package dev.windlass.engine.replica;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
@@ -10,6 +11,7 @@ import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,13 +33,22 @@ final class Standby {
     private final Replica replica;
     private final Permits heavyWork;
     private final PagePool pages;
-    private final Scope scope;
+    private final LongSupplier wantedPageBytes;
+    private final CacheRoom room;
     private final Signal directed;
+    private Scope scope;
     private boolean takingOver;
     private boolean caughtUp;
 
-    /** {@code heavyWork} is held while loading state or writing an image. */
-    Standby(NodeContext node, int partition, Replica replica, Permits heavyWork) {
+    /**
+     * Starts to follow.
+     *
+     * @param heavyWork is held while loading state or writing an image
+     * @param wantedPageBytes the pages that the node uses, and those that it is about to restore its own partitions into
+     */
+    Standby(NodeContext node, int partition, Replica replica, Permits heavyWork, LongSupplier wantedPageBytes) {
+        this.wantedPageBytes = wantedPageBytes;
+        this.room = new CacheRoom(node.platform().disk());
         this.node = node;
         this.partition = partition;
         this.replica = replica;
@@ -61,6 +72,17 @@ final class Standby {
         return replica.memory().isPresent() ? Copy.Warmth.IN_MEMORY : Copy.Warmth.ON_DISK;
     }
 
+    /** Frees the memory now, whatever it is doing, and goes on from the disk. */
+    void giveWay() {
+        stop();
+        caughtUp = false;
+        scope = node.fibers().newScope();
+        scope.spawn(() -> {
+            replica.use(replica::unloadAndWait);
+            run();
+        });
+    }
+
     /** Leaves the replica as it is. */
     void stop() {
         scope.cancel();
@@ -70,8 +92,13 @@ final class Standby {
         while (true) {
             boolean wasTakingOver = takingOver;
             try {
+                if (!takingOver && replica.standbyBytes() > 0 && !room.keepsStandbys()) {
+                    caughtUp = false;
+                    replica.use(replica::delete);
+                }
                 int owner = node.view().plan().owners()[partition];
                 Follow.End end = node.rpc().call(owner, new Follow(partition), Router.RESEND_MILLIS, () -> true);
+                replica.noteOwners(end.footprint());
                 replica.use(() -> follow(new JournalView(node.storage(), end.journal()), end.published()));
             } catch (EngineException e) {
                 LOG.debug("The standby of partition {} will try again: {}", partition, e.getMessage());
@@ -87,13 +114,14 @@ final class Standby {
         } else if (!takingOver) {
             caughtUp = replica.followOnDisk(journal);
         }
-        boolean wantsImage = replica.wantsImage(journal, published);
-        if (wantsImage || belongsInMemory(journal) != replica.memory().isPresent()) {
-            heavyWork.hold(() -> rearrange(journal, published, wantsImage));
+        if (wantsImage(journal, published)
+                || belongsInMemory(journal) != replica.memory().isPresent()) {
+            heavyWork.hold(() -> rearrange(journal, published));
         }
     }
 
-    private void rearrange(JournalView journal, long published, boolean wantsImage) {
+    private void rearrange(JournalView journal, long published) {
+        boolean wantsImage = wantsImage(journal, published);
         if (replica.memory().isEmpty() && (wantsImage || belongsInMemory(journal))) {
             caughtUp = false;
             replica.followInMemory(journal, published);
@@ -107,16 +135,26 @@ final class Standby {
         }
     }
 
+    /** An image is made from the state in memory, so it takes room there for a while. */
+    private boolean wantsImage(JournalView journal, long published) {
+        return replica.wantsImage(journal, published)
+                && (replica.memory().isPresent() || fitsWithin(MemoryForecast.LIMIT_SHARE));
+    }
+
     private boolean belongsInMemory(JournalView journal) {
         if (takingOver) {
             return true;
         }
         boolean loaded = replica.memory().isPresent();
         if (loaded && !replica.isOnDisk(journal)) {
-            return pages.usedBytes() <= pages.capacityBytes();
+            return fitsWithin(MemoryForecast.LIMIT_SHARE);
         }
-        long wanted = pages.usedBytes() + (loaded ? 0 : replica.memoryBytes());
         return node.tuning().standbys() == Tuning.Standbys.IN_MEMORY
-                && wanted <= pages.capacityBytes() * (loaded ? FULL_TO_UNLOAD : FULL_TO_LOAD);
+                && (loaded ? fitsWithin(FULL_TO_UNLOAD) : fitsWithin(FULL_TO_LOAD) && replica.hasRoomOnDisk());
+    }
+
+    private boolean fitsWithin(double share) {
+        long wanted = wantedPageBytes.getAsLong() + (replica.memory().isPresent() ? 0 : replica.memoryBytes());
+        return wanted <= pages.capacityBytes() * share;
     }
 }

@@ -101,6 +101,11 @@ final class Tail {
         deleteUnusedFiles();
     }
 
+    void delete() {
+        names().forEach(folder::delete);
+        read(Anchor.EMPTY, _ -> {});
+    }
+
     private void readFile(String name, Folder.File file, Consumer<Logged> handler) {
         long position = 0;
         for (Optional<byte[]> stored = linkAt(file, 0); stored.isPresent(); stored = linkAt(file, position)) {

@@ -49,6 +49,7 @@ public final class CarriedState implements AutoCloseable {
     private final Map<String, PagedArchive> archives = new LinkedHashMap<>();
     private final WindowTables windowTables;
     private final List<Part> parts = new ArrayList<>();
+    private final List<PageLog> logs = new ArrayList<>();
     private final Map<Class<?>, Object> caches = new HashMap<>();
     private final CompletableFuture<Void> damage = new CompletableFuture<>();
     private Version latest = Version.EMPTY;
@@ -63,8 +64,10 @@ public final class CarriedState implements AutoCloseable {
         this.partition = partition;
         this.partitions = partitions;
         this.pool = pool;
-        Supplier<PageLog> nextLog =
-                () -> new PageLog(pool, folder, "part-" + parts.size(), () -> damage.complete(null));
+        Supplier<PageLog> nextLog = () -> {
+            logs.add(new PageLog(pool, folder, "part-" + parts.size(), () -> damage.complete(null)));
+            return logs.getLast();
+        };
         for (TableSpec spec : job.declared(TableSpec.class)) {
             var table =
                     new VersionedTable(spec.name(), new PagedRows(pool, spec.width()), partition, pool, nextLog.get());
@@ -194,6 +197,10 @@ public final class CarriedState implements AutoCloseable {
     /** Returns about how many bytes the newest version holds, without its indexes and its history. */
     public synchronized long contentBytes() {
         return parts.stream().mapToLong(Part::contentBytes).sum();
+    }
+
+    public synchronized long spilledBytes() {
+        return logs.stream().mapToLong(PageLog::spilledBytes).sum();
     }
 
     /** Completes if a spilled page turns out to be damaged. Every further use then says "unavailable". */

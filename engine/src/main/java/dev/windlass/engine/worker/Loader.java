@@ -3,8 +3,10 @@ package dev.windlass.engine.worker;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
+import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.replica.StateRecord;
@@ -50,6 +52,11 @@ final class Loader {
         }
         if (log.hasCheckpoint() || wanted == Page.END || page.position() != wanted) {
             return;
+        }
+        PagePool pages = node.platform().pages();
+        if (pages.usedBytes() > pages.capacityBytes() * MemoryForecast.LIMIT_SHARE) {
+            throw EngineException.unavailable(
+                    "Node " + node.id() + " is short of memory for this backup. Raise --memory, or use more nodes");
         }
         try {
             node.fibers().compute(1, () -> {

@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.ingest.Admission;
@@ -63,6 +64,7 @@ final class OwnedPartitions {
                         number, added -> new Partition(node, shared, plan, added, replicas.own(added)));
             }
         }
+        replicas.makeRoom();
     }
 
     long epoch() {
@@ -141,9 +143,21 @@ final class OwnedPartitions {
                         logs.stream()
                                 .mapToLong(log -> log.backlog().records(firstOpen))
                                 .sum()),
-                admission.holdsFullPass(),
+                // A pass shows how much room the input really needs, which mostly leaves some for more.
+                admission.holdsFullPass() || admission.credit().wantedBytes() > 0,
                 logs.stream().mapToLong(log -> log.backlog().lastWindow()).reduce(CarriedState.NO_WINDOW, Math::max),
                 admission.backlogBytes());
+    }
+
+    Usage reportUsage() {
+        return new Usage(
+                node.platform().pages().capacityBytes() - admission.filterBytes(),
+                replicas.footprints(),
+                node.platform().disk().space(),
+                replicas.cacheBytes(),
+                admission.credit().admittedBytes(),
+                admission.backlogBytes(),
+                admission.credit().wantedBytes());
     }
 
     private List<InputLog> inputLogs() {

@@ -76,7 +76,7 @@ final class StateLog {
 
     /** Tells a standby what there is to read. */
     Follow.End end() {
-        return new Follow.End(journal.view().outline(), node.view().progress().published());
+        return new Follow.End(journal.view().outline(), node.view().progress().published(), replica.footprint());
     }
 
     boolean hasCheckpoint() {

@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.exchange.Frame;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
@@ -98,6 +99,11 @@ public final class Worker {
         if (directive.duties() != null && directive.progress().epoch() == partitions.epoch()) {
             partitions.replicas().direct(directive.duties());
         }
+        Allowance allowance = directive.allowance();
+        if (allowance != null && allowance.incarnation() == incarnation) {
+            partitions.admission().credit().grant(allowance);
+            node.platform().ledgers().setThrifty(allowance.diskIsScarce());
+        }
         view.changed().raise();
         noteChange();
     }
@@ -155,6 +161,7 @@ public final class Worker {
                 node.rpc().unreachableNodes(),
                 node.platform().ledgers().copies(),
                 partitions.replicas().report(),
+                partitions.reportUsage(),
                 leaving,
                 pace.standardWorkMillis(),
                 partitions.trouble());

@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Shape;
@@ -50,7 +51,7 @@ class AssignmentTest {
         Plan back = next(next(five, members(0, 1, 3, 4)), five.members());
         Copies stored = new Copies(Map.of(2, copiesOfOwned(five, 2, Copy.Warmth.STORED)));
 
-        assertThat(new Assignment(back, back.members(), Set.of(), stored).handovers())
+        assertThat(new Assignment(back, back.members(), Set.of(), stored, Loads.UNKNOWN).handovers())
                 .hasSize(8)
                 .allMatch(handover -> handover.to() == 2 && five.owners()[handover.partition()] == 2);
     }
@@ -62,14 +63,15 @@ class AssignmentTest {
 
         for (Copy.Warmth warmth : List.of(Copy.Warmth.STORED, Copy.Warmth.ON_DISK)) {
             Copies copies = new Copies(Map.of(2, copiesOfOwned(five, 2, warmth)));
-            assertThat(new Assignment(back, back.members(), Set.of(), copies)
+            assertThat(new Assignment(back, back.members(), Set.of(), copies, Loads.UNKNOWN)
                             .next(false, Version.EMPTY, null)
                             .owners())
                     .isEqualTo(back.owners());
         }
         Copies three = new Copies(
                 Map.of(2, copiesOfOwned(five, 2, Copy.Warmth.IN_MEMORY).subList(0, 3)));
-        assertThat(loads(new Assignment(back, back.members(), Set.of(), three).next(false, Version.EMPTY, null)))
+        assertThat(loads(new Assignment(back, back.members(), Set.of(), three, Loads.UNKNOWN)
+                        .next(false, Version.EMPTY, null)))
                 .containsEntry(2, 3L);
     }
 
@@ -81,7 +83,8 @@ class AssignmentTest {
                 1, copiesOfOwned(five, 2, Copy.Warmth.IN_MEMORY).subList(0, 3),
                 3, copiesOfOwned(five, 2, Copy.Warmth.ON_DISK).subList(0, 5)));
 
-        Plan four = new Assignment(five, members(0, 1, 3, 4), Set.of(), copies).next(false, Version.EMPTY, null);
+        Plan four = new Assignment(five, members(0, 1, 3, 4), Set.of(), copies, Loads.UNKNOWN)
+                .next(false, Version.EMPTY, null);
 
         assertThat(loads(four)).isEqualTo(Map.of(0, 11L, 1, 11L, 3, 10L, 4, 8L));
     }
@@ -90,7 +93,7 @@ class AssignmentTest {
     void aRetiringNodeKeepsItsPartitionsUntilOthersHaveThemInMemory() {
         Plan five = next(NONE, members(0, 1, 2, 3, 4));
 
-        assertThat(new Assignment(five, five.members(), Set.of(4), Copies.NONE)
+        assertThat(new Assignment(five, five.members(), Set.of(4), Copies.NONE, Loads.UNKNOWN)
                         .next(false, Version.EMPTY, null)
                         .owners())
                 .isEqualTo(five.owners());
@@ -132,19 +135,20 @@ class AssignmentTest {
     }
 
     private static Plan next(Plan old, List<Plan.Member> members) {
-        return new Assignment(old, members, Set.of(), Copies.NONE).next(false, Version.EMPTY, null);
+        return new Assignment(old, members, Set.of(), Copies.NONE, Loads.UNKNOWN).next(false, Version.EMPTY, null);
     }
 
     /** Has the takers load what they are asked to, and returns the plan that follows. */
     private static Plan evenedOut(Plan plan, Set<Integer> retiring) {
-        Map<Integer, List<Copy>> loaded = new Assignment(plan, plan.members(), retiring, Copies.NONE)
+        Map<Integer, List<Copy>> loaded = new Assignment(plan, plan.members(), retiring, Copies.NONE, Loads.UNKNOWN)
                 .handovers().stream()
                         .collect(Collectors.groupingBy(
                                 Assignment.Handover::to,
                                 Collectors.mapping(
                                         handover -> new Copy(handover.partition(), Copy.Warmth.IN_MEMORY),
                                         Collectors.toList())));
-        return new Assignment(plan, plan.members(), retiring, new Copies(loaded)).next(false, Version.EMPTY, null);
+        return new Assignment(plan, plan.members(), retiring, new Copies(loaded), Loads.UNKNOWN)
+                .next(false, Version.EMPTY, null);
     }
 
     private static List<Copy> copiesOfOwned(Plan plan, int owner, Copy.Warmth warmth) {

@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.Plan;
@@ -56,7 +57,7 @@ class StandbysTest {
         Standbys standbys = new Standbys(plan.owners().length);
         Map<Integer, Duties> duties = new HashMap<>(settle(standbys, plan, Map.of()));
         duties.remove(4);
-        Plan without = new Assignment(plan, plan.members().subList(0, 4), Set.of(), copiesOf(duties))
+        Plan without = new Assignment(plan, plan.members().subList(0, 4), Set.of(), copiesOf(duties), Loads.UNKNOWN)
                 .next(false, Version.EMPTY, null);
 
         standbys.choose(without, nodesOf(without), copiesOf(duties), false);
@@ -89,7 +90,8 @@ class StandbysTest {
         Standbys standbys = new Standbys(three.owners().length);
         Map<Integer, Duties> before = settle(standbys, three, Map.of());
         Plan six = planOf(6, 6);
-        Plan later = new Assignment(six, six.members(), Set.of(), Copies.NONE).next(false, Version.EMPTY, null);
+        Plan later = new Assignment(six, six.members(), Set.of(), Copies.NONE, Loads.UNKNOWN)
+                .next(false, Version.EMPTY, null);
 
         assertThat(settle(standbys, later, before).values())
                 .hasSize(6)
@@ -126,6 +128,6 @@ class StandbysTest {
         List<Plan.Member> members = IntStream.range(0, nodes)
                 .mapToObj(node -> new Plan.Member(node, 1))
                 .toList();
-        return new Assignment(none, members, Set.of(), Copies.NONE).next(false, Version.EMPTY, null);
+        return new Assignment(none, members, Set.of(), Copies.NONE, Loads.UNKNOWN).next(false, Version.EMPTY, null);
     }
 }

@@ -152,7 +152,7 @@ public final class Backend {
                         ? new NodeStatus(id, NodeState.RECOVERING, 0, "starting")
                         : new NodeStatus(id, NodeState.UNKNOWN, 0, ""))
                 .toList();
-        return new ClusterStatus(false, false, null, null, settings.clock(), null, 0, 0, STARTING, nodes);
+        return ClusterStatus.unsure(settings.clock(), 0, STARTING, nodes);
     }
 
     /** Returns the window that a read names, or else the latest. */

@@ -6,6 +6,7 @@ import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.ClusterStatus.NodeStatus;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.budget.Resource;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
@@ -26,6 +27,9 @@ record Control(Backend backend) {
             @Nullable Long published,
             @Nullable Long firstOpenWindow,
             String blockedBy,
+            @Nullable Resource shortOf,
+            List<Budget> budgets,
+            int partitionsWithoutStandby,
             long backlogBytes,
             ClockMode clock,
             long windowMs,
@@ -40,10 +44,18 @@ record Control(Backend backend) {
             long heapMaxBytes,
             List<Member> nodes) {}
 
+    record Budget(
+            Resource resource,
+            int node,
+            long neededBytes,
+            long limitBytes,
+            @Nullable String warning) {}
+
     record Member(int id, NodeState state, String url, int partitions, String detail) {}
 
     void status(Call call, Reply reply) {
         ClusterStatus cluster = backend.status();
+        ClusterStatus.Reserves reserves = cluster.reserves();
         EngineSettings settings = backend.settings();
         Runtime runtime = Runtime.getRuntime();
         reply.json(new Status(
@@ -53,6 +65,16 @@ record Control(Backend backend) {
                 cluster.published(),
                 cluster.firstOpenWindow(),
                 cluster.blockedBy(),
+                reserves.shortage() == null ? null : reserves.shortage().resource(),
+                reserves.rooms().stream()
+                        .map(room -> new Budget(
+                                room.resource(),
+                                room.node(),
+                                room.neededBytes(),
+                                room.limitBytes(),
+                                reserves.warningOf(room).orElse(null)))
+                        .toList(),
+                reserves.partitionsWithoutStandby(),
                 cluster.backlogBytes(),
                 cluster.clock(),
                 settings.window().toMillis(),

@@ -26,7 +26,10 @@ final class Readiness {
         try {
             Status status = client.status();
             status.nodes().stream().filter(Readiness::isUp).forEach(node -> haveBeenUp.add(node.id()));
-            if ((status.ready() || client.backups().isRestoring())
+            // A cluster that is full takes no links, however long one waits.
+            if ((status.ready()
+                            || !status.warnings().isEmpty()
+                            || client.backups().isRestoring())
                     && status.nodes().stream().allMatch(Readiness::isUp)) {
                 return true;
             }

@@ -7,6 +7,7 @@ import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.budget.Room;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -16,6 +17,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +45,7 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
             gauges.add("coordinator", "The id of the coordinating node.", status.coordinator());
             gauges.add("backlog_bytes", "Accepted input that is not published yet.", (double) status.backlogBytes());
             addNodes(status, gauges);
+            addReserves(status.reserves(), gauges);
         }
         if (status.published() != null && status.firstOpenWindow() != null) {
             addProgress(status.published(), status.firstOpenWindow(), status.clock(), gauges);
@@ -68,6 +71,29 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
                         .filter(node -> node.state() != NodeState.UP)
                         .map(node -> point(
                                 1, Labels.of("node", Integer.toString(node.id()), "state", nameOf(node.state())))));
+    }
+
+    private static void addReserves(ClusterStatus.Reserves reserves, Gauges gauges) {
+        gauges.add(
+                "partitions_without_standby",
+                "Partitions that a failure would have to restore from the ledgers.",
+                reserves.partitionsWithoutStandby());
+        gauges.add(
+                "budget_needed_bytes",
+                "The need after losing a node: of the fullest node's memory, or of all disks.",
+                byResource(reserves, Room::neededBytes));
+        gauges.add(
+                "budget_limit_bytes", "The need at which writes are refused.", byResource(reserves, Room::limitBytes));
+        gauges.add(
+                "short_of",
+                "1 for the resource for which writes are being refused.",
+                byResource(reserves, room -> room.equals(reserves.shortage()) ? 1 : 0));
+    }
+
+    private static Stream<GaugeDataPointSnapshot> byResource(
+            ClusterStatus.Reserves reserves, ToLongFunction<Room> value) {
+        return reserves.rooms().stream()
+                .map(room -> point((double) value.applyAsLong(room), Labels.of("resource", nameOf(room.resource()))));
     }
 
     private void addProgress(long published, long firstOpen, ClockMode clock, Gauges gauges) {
@@ -112,8 +138,8 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
         return Unit.millisToSeconds(window.publishedAt() - window.dueAt());
     }
 
-    private static String nameOf(NodeState state) {
-        return state.name().toLowerCase(Locale.ROOT);
+    private static String nameOf(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     private static GaugeDataPointSnapshot point(double value, Labels labels) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownFlags the operator's JVM flags, which win
  */
 public record JvmSizing(List<String> ownFlags) {
+    private static final long LARGE_REGIONS_FROM_BYTES = 192 << 20;
     private static final Pattern MAX_HEAP = Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(.*)");
     private static final Pattern FIRST_HEAP = Pattern.compile("(?:-Xms|-XX:(?:Initial|Min)HeapSize=)(.*)");
 
@@ -58,6 +59,8 @@ public record JvmSizing(List<String> ownFlags) {
             flags.add("-Xms" + Sizes.format(Math.min(firstHeapBytes, budget.heapBytes())));
         }
         flags.add("-XX:ActiveProcessorCount=" + budget.cores(cores));
+        // An array of over half a region takes whole ones, and a batch is about as large as the default of 1 MiB.
+        flags.add("-XX:G1HeapRegionSize=" + (budget.heapBytes() < LARGE_REGIONS_FROM_BYTES ? "2m" : "4m"));
         // Otherwise malloc keeps all that the compilers and RocksDB have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
         // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.

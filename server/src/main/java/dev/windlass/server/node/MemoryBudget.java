@@ -48,6 +48,15 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
+    /** Returns what a command that runs a job in this process may spend on state, beside its heap. */
+    public static long pageBytesBesideHeap() {
+        return Math.max(
+                MIN_PAGE_BYTES,
+                pagesOf(
+                        (long) (machineBytes() * LARGEST_SHARE),
+                        Runtime.getRuntime().maxMemory()));
+    }
+
     /** Returns the total that a node takes of the memory that is its own, unless it is told otherwise. */
     public static long usualTotal(long availableBytes) {
         return Math.max(MIN_BYTES, (long) (availableBytes * USUAL_SHARE) / MIB * MIB);
@@ -78,6 +87,10 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     }
 
     public long pageBytes() {
+        return pagesOf(totalBytes, heapBytes);
+    }
+
+    private static long pagesOf(long totalBytes, long heapBytes) {
         return totalBytes
                 - totalBytes / TOTAL_PER_OVERHEAD_BYTE
                 - heapBytes

@@ -19,6 +19,7 @@ public final class StatusCommand extends RemoteCommand {
         print("clock", status.clock() + ", windows of " + Durations.format(Duration.ofMillis(status.windowMs())));
         print("published", Objects.toString(status.published(), "none known"));
         print("next window", status.blockedBy());
+        status.warnings().forEach(warning -> print("warning", warning));
         for (Status.Node node : status.nodes()) {
             print(
                     "node " + node.id(),

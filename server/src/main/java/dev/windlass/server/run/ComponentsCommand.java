@@ -4,6 +4,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.FileLinks;
@@ -11,6 +12,7 @@ import dev.windlass.server.files.FileOptions;
 import dev.windlass.server.files.LinkFile;
 import dev.windlass.server.files.SortedRows;
 import dev.windlass.server.files.Tally;
+import dev.windlass.server.node.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +76,8 @@ public final class ComponentsCommand implements Callable<Integer> {
             tally.say(tally.summary());
             tally.say(result.accounts() + " accounts in " + result.components() + " components");
             return tally.exitCode();
+        } catch (EngineException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
     }
 
@@ -82,7 +86,10 @@ public final class ComponentsCommand implements Callable<Integer> {
                 Math.clamp(links / LINKS_PER_PARTITION, 1, Runtime.getRuntime().availableProcessors());
         return new LocalRunner(
                 JobPlan.of(job, Map.of()),
-                LocalRunner.Options.defaults().withPartitions(partitions).withKeptWindows(1));
+                LocalRunner.Options.defaults()
+                        .withPartitions(partitions)
+                        .withKeptWindows(1)
+                        .withPageBytes(MemoryBudget.pageBytesBesideHeap()));
     }
 
     /** Runs the windows that hold links, numbered from 0, and returns the last number. */

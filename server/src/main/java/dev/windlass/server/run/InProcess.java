@@ -4,6 +4,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.server.jobs.StoreColumns;
+import dev.windlass.server.node.MemoryBudget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -29,6 +30,7 @@ final class InProcess implements Runner {
                 LocalRunner.Options.defaults()
                         .withPartitions(partitions)
                         .withKeptWindows(1)
+                        .withPageBytes(MemoryBudget.pageBytesBesideHeap())
                         .withMaxSupersteps(maxSupersteps));
     }
 

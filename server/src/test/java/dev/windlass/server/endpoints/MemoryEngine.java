@@ -139,7 +139,17 @@ final class MemoryEngine implements Engine {
         Long published = firstOpen == 0 ? null : firstOpen - 1;
         var self = new ClusterStatus.NodeStatus(0, ClusterStatus.NodeState.UP, 8, "");
         return new ClusterStatus(
-                true, true, published, firstOpen, settings.clock(), 0, 1, 0, "the watermark", List.of(self));
+                true,
+                true,
+                published,
+                firstOpen,
+                settings.clock(),
+                0,
+                1,
+                0,
+                "the watermark",
+                ClusterStatus.Reserves.UNKNOWN,
+                List.of(self));
     }
 
     private Logged log(Submission submission) {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -24,13 +25,18 @@ public record RunningCluster(Launch launch, Path directory, int port, Login logi
 
     /** Creates a cluster, and returns once it is ready. */
     public static RunningCluster create(Path directory, int nodes, String... options) throws IOException {
+        return createWith(Map.of(), directory, nodes, options);
+    }
+
+    public static RunningCluster createWith(
+            Map<String, String> environment, Path directory, int nodes, String... options) throws IOException {
         int port = FreePorts.forNodes(nodes);
-        return start(directory, port, List.of("--nodes", nodes, "--port", port), List.of(options));
+        return start(environment, directory, port, List.of("--nodes", nodes, "--port", port), List.of(options));
     }
 
     /** Starts a stopped cluster again, naming nothing but its directory. */
     public RunningCluster resume() throws IOException {
-        return start(directory, port, List.of(), List.of());
+        return start(Map.of(), directory, port, List.of(), List.of());
     }
 
     public Caller node(int id) {
@@ -98,9 +104,11 @@ public record RunningCluster(Launch launch, Path directory, int port, Login logi
         launch.close();
     }
 
-    private static RunningCluster start(Path directory, int port, List<?> shape, List<String> options)
+    private static RunningCluster start(
+            Map<String, String> environment, Path directory, int port, List<?> shape, List<String> options)
             throws IOException {
-        Launch launch = Launch.start(directory, "cluster", "--data", "data", shape, options);
+        Launch launch =
+                Launch.startWith(environment, Launch.LAUNCHER, directory, "cluster", "--data", "data", shape, options);
         try {
             await(
                     "the cluster",

@@ -4,6 +4,8 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Platform;
 import dev.windlass.simulation.platform.SimScratch;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Workload;
@@ -21,16 +23,20 @@ public final class Cluster {
 
     private final Node[] engines;
     private final SimScratch[] scratches;
+    private final Platform[] platforms;
+    private long pageBytes = 1 << 30;
     private JobPlan plan;
 
     /** Starts a cluster that runs {@code plan}, which is the workload's own or one that behaves like it. */
     public Cluster(World world, EngineSettings settings, Tuning tuning, Workload workload, JobPlan plan) {
         this.site = new Site(world, settings.nodes());
         this.settings = settings;
-        this.tuning = tuning;
+        // A test that shrinks the heap shrinks the filters with it, and leaves the state room to grow.
+        this.tuning = tuning.withFilterBytes(settings.memoryBytes() / 4);
         this.workload = workload;
         this.plan = plan;
         this.engines = new Node[settings.nodes()];
+        this.platforms = new Platform[settings.nodes()];
         this.scratches = new SimScratch[settings.nodes()];
         nodes().forEach(this::start);
     }
@@ -45,8 +51,8 @@ public final class Cluster {
         if (!process(node).isAlive()) {
             NodeProcess process = site.topology().machine(node).boot();
             scratches[node] = new SimScratch(site.meter(), process);
-            engines[node] = Node.start(
-                    node, settings, tuning, plan, site.platformFor(process, scratches[node], settings.memoryBytes()));
+            platforms[node] = site.platformFor(process, scratches[node], pageBytes);
+            engines[node] = Node.start(node, settings, tuning, plan, platforms[node]);
         }
     }
 
@@ -65,6 +71,15 @@ public final class Cluster {
     /** Returns the engine of a node's latest process. Only that process's threads may call it. */
     public Node engine(int node) {
         return engines[node];
+    }
+
+    /** Gives the nodes that start from now on that much memory for their state. */
+    public void setPageBytes(long bytes) {
+        pageBytes = bytes;
+    }
+
+    public PagePool pages(int node) {
+        return platforms[node].pages();
     }
 
     public long scratchBytes() {

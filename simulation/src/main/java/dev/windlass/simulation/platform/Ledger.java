@@ -9,14 +9,21 @@ final class Ledger {
     /** An entry, and the nodes that it was written to. */
     record Entry(byte[] bytes, List<Integer> holders) {}
 
+    /** Is told of the bytes that some nodes gain or lose. */
+    interface Tally {
+        void add(List<Integer> nodes, long bytes);
+    }
+
     private final long id;
     private final String owner;
     private final List<Entry> entries = new ArrayList<>();
+    private final Tally tally;
     private List<Integer> holders;
     private int synced;
     private boolean sealed;
 
-    Ledger(long id, String owner, List<Integer> holders) {
+    Ledger(long id, String owner, List<Integer> holders, Tally tally) {
+        this.tally = tally;
         this.id = id;
         this.owner = owner;
         this.holders = holders;
@@ -58,6 +65,7 @@ final class Ledger {
     void send(byte[] entry) {
         if (!sealed) {
             entries.add(new Entry(entry, holders));
+            tally.add(holders, entry.length);
         }
     }
 
@@ -68,13 +76,26 @@ final class Ledger {
     /** Sends the entries that are not synced yet, and all later ones, to other nodes. */
     void moveTo(List<Integer> newHolders) {
         holders = newHolders;
+        count(synced, -1);
         entries(synced, size()).replaceAll(entry -> new Entry(entry.bytes, newHolders));
+        count(synced, 1);
     }
 
     void seal(RandomGenerator random) {
         if (!sealed) {
             sealed = true;
-            entries(random.nextInt(synced, size() + 1), size()).clear();
+            int kept = random.nextInt(synced, size() + 1);
+            count(kept, -1);
+            entries(kept, size()).clear();
         }
+    }
+
+    /** Gives the room of a sealed ledger back. */
+    void free() {
+        count(0, -1);
+    }
+
+    private void count(int from, int sign) {
+        entries(from, size()).forEach(entry -> tally.add(entry.holders, (long) sign * entry.bytes.length));
     }
 }

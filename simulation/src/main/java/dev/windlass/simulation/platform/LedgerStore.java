@@ -2,6 +2,7 @@ package dev.windlass.simulation.platform;
 
 import dev.windlass.simulation.world.World;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Map;
 public final class LedgerStore {
     private final World world;
     private final Map<Long, Ledger> ledgers = new LinkedHashMap<>();
+    private final Map<Integer, Long> bytesByNode = new HashMap<>();
     private long nextId;
     private long bytesRead;
 
@@ -26,6 +28,10 @@ public final class LedgerStore {
         return ledgers.values().stream().mapToLong(Ledger::bytes).sum();
     }
 
+    public long bytesOn(int node) {
+        return bytesByNode.getOrDefault(node, 0L);
+    }
+
     public long bytesRead() {
         return bytesRead;
     }
@@ -38,7 +44,11 @@ public final class LedgerStore {
     }
 
     Ledger create(String owner, List<Integer> holders) {
-        Ledger ledger = new Ledger(nextId++, owner, holders);
+        Ledger ledger = new Ledger(
+                nextId++,
+                owner,
+                holders,
+                (nodes, bytes) -> nodes.forEach(node -> bytesByNode.merge(node, bytes, Long::sum)));
         ledgers.put(ledger.id(), ledger);
         return ledger;
     }
@@ -82,6 +92,7 @@ public final class LedgerStore {
         Ledger ledger = ledgers.remove(id);
         if (ledger != null) {
             ledger.seal(world.random());
+            ledger.free();
         }
         return ledger != null;
     }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The local copies on one machine. They outlive its processes, and between two of those anything may happen to them. */
@@ -97,7 +98,7 @@ public final class SimDisk {
     }
 
     /** Returns the disk as a new process sees it. That gets copies of the files, which a killed one cannot reach. */
-    Disk mountedBy(NodeProcess process) {
+    Disk mountedBy(NodeProcess process, LongSupplier ledgerBytes) {
         folders.replaceAll((_, files) -> copyOf(files));
         folders.values().removeIf(Map::isEmpty);
         Set<Integer> atStart = new TreeSet<>(folders.keySet());
@@ -105,6 +106,11 @@ public final class SimDisk {
             @Override
             public Set<Integer> partitionsAtStart() {
                 return atStart;
+            }
+
+            @Override
+            public Space space() {
+                return new Space(machine.node(), machine.freeDiskBytes(), ledgerBytes.getAsLong());
             }
 
             @Override

@@ -88,6 +88,9 @@ final class SimLedgers implements Ledgers {
     }
 
     @Override
+    public void setThrifty(boolean thrifty) {}
+
+    @Override
     public Copies copies() {
         return process.machine().isDiskFull() ? Copies.DISK_FULL : Copies.COMPLETE;
     }

@@ -50,7 +50,7 @@ public final class Site {
                 new SimMetadata(this, process),
                 scratch,
                 new PagePool(PAGE_BYTES, pageCapacityBytes, Arena.ofAuto()),
-                disk(process.node()).mountedBy(process),
+                disk(process.node()).mountedBy(process, () -> ledgers.bytesOn(process.node())),
                 () -> heardLineups[process.node()]);
     }
 
@@ -76,6 +76,12 @@ public final class Site {
 
     public SimDisk disk(int node) {
         return disks.get(node);
+    }
+
+    /** Gives a machine's disk a size, which its ledgers and its local copies share. */
+    public void setDiskBytes(int node, long bytes) {
+        topology.machine(node)
+                .limitDisk(bytes, () -> ledgers.bytesOn(node) + disk(node).bytes());
     }
 
     public Lineup lineup() {

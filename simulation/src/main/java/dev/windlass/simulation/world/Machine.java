@@ -1,9 +1,13 @@
 package dev.windlass.simulation.world;
 
+import java.util.function.LongSupplier;
+
 /** What outlives a node's process: its clock, its disk and its speed. */
 public final class Machine {
     /** The true time at which every run starts, in milliseconds since 1970. */
     public static final long START_MILLIS = 1_800_000_000_000L;
+
+    private static final long UNLIMITED = 1L << 50;
 
     private final World world;
     private final int node;
@@ -12,6 +16,8 @@ public final class Machine {
     private int slowdown = 1;
     private int jobSlowdown = 1;
     private boolean diskFull;
+    private long diskBytes = UNLIMITED;
+    private LongSupplier usedDiskBytes = () -> 0;
 
     /** Creates a machine on which nothing runs yet. */
     public Machine(World world, int node) {
@@ -64,7 +70,17 @@ public final class Machine {
     }
 
     public boolean isDiskFull() {
-        return diskFull;
+        return freeDiskBytes() == 0;
+    }
+
+    public long freeDiskBytes() {
+        return diskFull ? 0 : Math.max(0, diskBytes - usedDiskBytes.getAsLong());
+    }
+
+    /** Gives the disk a size, so that it fills up by itself. */
+    public void limitDisk(long bytes, LongSupplier usedBytes) {
+        diskBytes = bytes;
+        usedDiskBytes = usedBytes;
     }
 
     public void setDiskFull(boolean full) {

@@ -1,0 +1,19 @@
+package dev.windlass.engine.budget;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much input one process may let in. Like TCP's window it is counted from the start, so an allowance that is late or
+ * repeated never lets in more.
+ *
+ * @param untilBytes the limit for its {@link Usage#admittedBytes}
+ * @param clusterBytes how much more input the whole cluster has room for
+ * @param shortage what writes are being refused for, if anything
+ * @param diskIsScarce whether freeing deleted ledgers is worth copying much that is still needed
+ */
+public record Allowance(
+        long incarnation,
+        long untilBytes,
+        long clusterBytes,
+        @Nullable Room shortage,
+        boolean diskIsScarce) {}

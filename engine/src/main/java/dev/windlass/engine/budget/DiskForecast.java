@@ -1,0 +1,72 @@
+package dev.windlass.engine.budget;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Forecasts the room on all disks together. Ledgers go to whichever nodes have room, so one full disk stops nothing. But
+ * each copy needs a node of its own, so neither do one or two empty disks help.
+ */
+public final class DiskForecast {
+    private static final int COPIES = 3;
+
+    /** The rest is for forecasts that were too low, for uneven placement, and for deleted ledgers until they are freed. */
+    private static final double LIMIT_SHARE = 0.9;
+
+    /** For each copy: the input itself, the changes to the state, and a third of what the owner spills. */
+    private static final int DISK_BYTES_PER_INPUT_BYTE = 7;
+
+    /** {@code roomBytes} is what is left for new ledgers. */
+    private record NodeDisk(int node, long ledgerBytes, long neededBytes, long roomBytes) {}
+
+    private DiskForecast() {}
+
+    /** {@code allUp} is false while a node is missing, whose copies the reserve is then being used for. */
+    public static Forecast of(Layout layout, Map<Integer, Usage> live, boolean allUp, long pendingBytes) {
+        int copies = Math.min(COPIES, live.size());
+        List<NodeDisk> disks = roomiestFirst(layout, live, copies);
+        long roomBytes = disks.stream().mapToLong(NodeDisk::roomBytes).sum();
+        long lossBytes = allUp && disks.size() > copies
+                ? disks.stream()
+                        .mapToLong(disk -> disk.roomBytes() + disk.ledgerBytes())
+                        .max()
+                        .orElseThrow()
+                : 0;
+        long bytesPerCopy = (roomBytes - lossBytes) / copies;
+        for (int roomiest = 1; roomiest < copies; roomiest++) {
+            roomBytes -= disks.get(roomiest - 1).roomBytes();
+            bytesPerCopy = Math.min(bytesPerCopy, roomBytes / (copies - roomiest));
+        }
+        long neededBytes = disks.stream().mapToLong(NodeDisk::neededBytes).sum();
+        Room room = new Room(
+                Resource.DISK, disks.getLast().node(), neededBytes, Math.max(0, neededBytes + copies * bytesPerCopy));
+        return Forecast.of(room, pendingBytes, copies * DISK_BYTES_PER_INPUT_BYTE);
+    }
+
+    private static List<NodeDisk> roomiestFirst(Layout layout, Map<Integer, Usage> live, int copies) {
+        Map<Integer, Long> spilled = layout.owned(Footprint::spilledBytes);
+        Map<Integer, Long> spillToCome = layout.toCome(Footprint::spilledBytes);
+        // Every node may be writing one partition's checkpoint, before it can delete the last.
+        long checkpointBytes = copies * layout.largest(Footprint::pageBytes);
+        Map<Long, Integer> sharers = new HashMap<>();
+        live.values().forEach(usage -> sharers.merge(usage.disk().device(), 1, Integer::sum));
+        List<NodeDisk> disks = new ArrayList<>();
+        live.forEach((node, usage) -> {
+            long ledgerBytes = usage.disk().ledgerBytes();
+            long usedBytes = ledgerBytes + spilled.getOrDefault(node, 0L);
+            long freeBytes =
+                    usage.disk().freeBytes() / sharers.getOrDefault(usage.disk().device(), 1);
+            long limitBytes = (long) ((usedBytes + usage.cacheBytes() + freeBytes) * LIMIT_SHARE);
+            long neededBytes = usedBytes + spillToCome.getOrDefault(node, 0L) + checkpointBytes;
+            disks.add(new NodeDisk(node, ledgerBytes, neededBytes, Math.max(0, limitBytes - neededBytes)));
+        });
+        disks.sort(Comparator.comparingLong(NodeDisk::roomBytes)
+                .thenComparingLong(disk -> -disk.neededBytes())
+                .thenComparingInt(disk -> -disk.node())
+                .reversed());
+        return disks;
+    }
+}

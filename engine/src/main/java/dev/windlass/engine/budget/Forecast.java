@@ -1,0 +1,28 @@
+package dev.windlass.engine.budget;
+
+/**
+ * How much of one resource is left.
+ *
+ * @param inputBytes how much more input the cluster can take
+ */
+public record Forecast(Room room, long inputBytes) {
+    /** Less room than this share counts as none, so that a cluster is plainly full or not, whatever the size of a batch. */
+    private static final int LIMIT_PER_NEGLIGIBLE_BYTE = 50;
+
+    /** {@code bytesPerInputByte} is how fast the need may grow. {@code settled} leaves out the pending input. */
+    static Forecast of(Room settled, long pendingBytes, double bytesPerInputByte) {
+        long needed = settled.neededBytes() + (long) (pendingBytes * bytesPerInputByte);
+        long left = settled.limitBytes() - needed;
+        return new Forecast(
+                new Room(settled.resource(), settled.node(), needed, settled.limitBytes()),
+                left <= Math.max(0, settled.limitBytes()) / LIMIT_PER_NEGLIGIBLE_BYTE
+                        ? 0
+                        : (long) (left / bytesPerInputByte));
+    }
+
+    public Forecast orTighter(Forecast other) {
+        boolean tighter =
+                other.inputBytes == inputBytes ? other.room.share() > room.share() : other.inputBytes < inputBytes;
+        return tighter ? other : this;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.windlass.engine.budget;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * Where the partitions are, and how many each worker must be able to hold: its even share, and its share of a lost node's.
+ *
+ * <p>That number follows the nodes that the cluster should have, and not those that are up. So a node that is down uses up the
+ * reserve, and does not call for another, which would turn every failure in a fairly full cluster into refused writes.
+ */
+public final class Layout {
+    /** With fewer nodes, nothing runs once one is lost. */
+    private static final int MIN_NODES_TO_LOSE_ONE = 3;
+
+    private final List<Footprint> footprints;
+    private final int[] owners;
+    private final List<Integer> workers;
+    private final Map<Integer, Integer> counts = new HashMap<>();
+    private final int mostAfterLoss;
+
+    /** {@code workers} are the nodes that would own partitions if all were up. */
+    public Layout(List<Footprint> footprints, int[] owners, List<Integer> workers) {
+        this.footprints = footprints;
+        this.owners = owners;
+        this.workers = workers;
+        Arrays.stream(owners).forEach(owner -> counts.merge(owner, 1, Integer::sum));
+        int even = Math.ceilDiv(footprints.size(), workers.size());
+        int inherited = workers.size() < MIN_NODES_TO_LOSE_ONE ? 0 : Math.ceilDiv(even, workers.size() - 1);
+        this.mostAfterLoss = Math.min(footprints.size(), even + inherited);
+    }
+
+    List<Integer> workers() {
+        return workers;
+    }
+
+    /** Returns the share of all partitions that a worker must be able to hold. */
+    double shareOf(int node) {
+        return (double) Math.max(counts.getOrDefault(node, 0), mostAfterLoss) / footprints.size();
+    }
+
+    long largest(ToLongFunction<Footprint> bytes) {
+        return footprints.stream().mapToLong(bytes).max().orElse(0);
+    }
+
+    /** Returns what each node's own partitions take. */
+    Map<Integer, Long> owned(ToLongFunction<Footprint> bytes) {
+        Map<Integer, Long> sums = new HashMap<>();
+        for (int partition = 0; partition < owners.length; partition++) {
+            sums.merge(owners[partition], bytes.applyAsLong(footprints.get(partition)), Long::sum);
+        }
+        return sums;
+    }
+
+    /** Returns what the partitions that each worker may yet be given take, if they are the largest. */
+    Map<Integer, Long> toCome(ToLongFunction<Footprint> bytes) {
+        long[] ascending = footprints.stream().mapToLong(bytes).sorted().toArray();
+        Map<Integer, Long> sums = new HashMap<>();
+        for (int node : workers) {
+            int further = Math.max(0, mostAfterLoss - counts.getOrDefault(node, 0));
+            sums.put(
+                    node,
+                    Arrays.stream(ascending, ascending.length - further, ascending.length)
+                            .sum());
+        }
+        return sums;
+    }
+}

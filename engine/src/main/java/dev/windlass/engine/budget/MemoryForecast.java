@@ -1,0 +1,31 @@
+package dev.windlass.engine.budget;
+
+import java.util.Map;
+import java.util.Optional;
+
+/** Forecasts the pages that each worker needs. Partitions are spread by their number, so the fullest node decides. */
+public final class MemoryForecast {
+    /** The rest is for forecasts that were too low, and for the pages that a window holds until they are spilled. */
+    public static final double LIMIT_SHARE = 0.9;
+
+    /** A link of 24 bytes between two new accounts takes 70 bytes of pages for good, and as many until they are spilled. */
+    private static final int PAGE_BYTES_PER_INPUT_BYTE = 6;
+
+    private MemoryForecast() {}
+
+    /** Returns the forecast for the worker with the least room, of those that are up. */
+    public static Optional<Forecast> of(Layout layout, Map<Integer, Usage> live, long pendingBytes) {
+        Map<Integer, Long> owned = layout.owned(Footprint::pageBytes);
+        Map<Integer, Long> toCome = layout.toCome(Footprint::pageBytes);
+        return layout.workers().stream()
+                .flatMap(node -> Optional.ofNullable(live.get(node))
+                        .map(usage -> new Room(
+                                Resource.MEMORY,
+                                node,
+                                owned.getOrDefault(node, 0L) + toCome.getOrDefault(node, 0L),
+                                (long) (usage.pageCapacityBytes() * LIMIT_SHARE)))
+                        .stream())
+                .map(room -> Forecast.of(room, pendingBytes, PAGE_BYTES_PER_INPUT_BYTE * layout.shareOf(room.node())))
+                .reduce(Forecast::orTighter);
+    }
+}

@@ -1,0 +1,45 @@
+package dev.windlass.engine.budget;
+
+import java.util.Locale;
+
+/**
+ * How full a cluster would be once it has run the input that it has accepted, and has lost a node.
+ *
+ * @param node the one with the least room
+ * @param neededBytes of that node's memory, or of all disks together
+ * @param limitBytes the need at which writes are refused
+ */
+public record Room(Resource resource, int node, long neededBytes, long limitBytes) {
+    private static final double WARNING_SHARE = 0.75;
+    private static final double BYTES_PER_MIB = 1 << 20;
+
+    public double share() {
+        return limitBytes <= 0 ? 1 : (double) neededBytes / limitBytes;
+    }
+
+    public boolean deservesWarning() {
+        return share() >= WARNING_SHARE;
+    }
+
+    public String warning() {
+        return "The cluster is at %.0f%% of its budget of %s. %s"
+                .formatted(100 * share(), resource.name().toLowerCase(Locale.ROOT), explanation());
+    }
+
+    public String refusal() {
+        return "The cluster is short of %s, and refuses writes. %s"
+                .formatted(resource.name().toLowerCase(Locale.ROOT), explanation());
+    }
+
+    private String explanation() {
+        String pattern = switch (resource) {
+            case MEMORY ->
+                "Node %d needs %.0f MiB for state, the loss of a node included, and may use %.0f MiB."
+                        + " Raise --memory, or add nodes";
+            case DISK ->
+                "Node %d has the least room. All nodes need %.0f MiB, the loss of one included, and may use %.0f MiB."
+                        + " Enlarge the disks, add nodes, or shorten --keep-links";
+        };
+        return String.format(Locale.ROOT, pattern, node, neededBytes / BYTES_PER_MIB, limitBytes / BYTES_PER_MIB);
+    }
+}

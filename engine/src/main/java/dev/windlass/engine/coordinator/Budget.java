@@ -1,0 +1,176 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.budget.Allowance;
+import dev.windlass.engine.budget.DiskForecast;
+import dev.windlass.engine.budget.Footprints;
+import dev.windlass.engine.budget.Forecast;
+import dev.windlass.engine.budget.Layout;
+import dev.windlass.engine.budget.Loads;
+import dev.windlass.engine.budget.MemoryForecast;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.budget.Usage;
+import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Forecasts the cluster's memory and disk from the nodes' reports, and shares out the input for which there is room. */
+final class Budget {
+    private static final Logger LOG = LoggerFactory.getLogger(Budget.class);
+
+    /** A review reads every node's report, so it is not made for each. */
+    private static final long REVIEW_MILLIS = 100;
+
+    /** Input mostly needs less than is set aside for it. So a lack of room is a shortage only once that has had time to run. */
+    private static final long SETTLE_MILLIS = 3_000;
+
+    private static final long LOG_MILLIS = 60_000;
+
+    /** The stored sizes of one node's partitions may be wrong by this share of its memory. */
+    private static final int CAPACITY_PER_TOLERATED_BYTE = 32;
+
+    private final Roster roster;
+    private final Footprints footprints;
+    private final Timeout sinceReview;
+    private final Timeout starved;
+    private final Timeout sinceWarning;
+    private final Timeout sinceRefusal;
+    private final Map<Resource, Forecast> forecasts = new EnumMap<>(Resource.class);
+    private final Map<Integer, Allowance> allowances = new HashMap<>();
+    private @Nullable Room overload;
+    private @Nullable Room shortage;
+
+    Budget(NodeContext node, Roster roster) {
+        this.roster = roster;
+        this.footprints = new Footprints(
+                node.fibers(), node.platform().metadata(), node.settings().partitions());
+        this.sinceReview = new Timeout(node.fibers()::now);
+        this.starved = new Timeout(node.fibers()::now);
+        this.sinceWarning = new Timeout(node.fibers()::now);
+        this.sinceRefusal = new Timeout(node.fibers()::now);
+    }
+
+    Footprints footprints() {
+        return footprints;
+    }
+
+    void review(Plan plan) {
+        if (sinceReview.isWithin(REVIEW_MILLIS) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {
+            return;
+        }
+        sinceReview.restart();
+        Map<Integer, Report> reports = liveReports();
+        Map<Integer, Usage> live = new TreeMap<>();
+        reports.forEach((node, report) -> live.put(node, report.usage()));
+        noteFootprints(live.values(), plan);
+
+        Layout layout = new Layout(footprints.all(), plan.owners(), Assignment.workersIfAllUp(plan, roster.lineup()));
+        long pendingBytes =
+                live.values().stream().mapToLong(Usage::pendingBytes).sum();
+        forecasts.clear();
+        Optional.ofNullable(overload)
+                .map(room -> new Forecast(room, 0))
+                .or(() -> MemoryForecast.of(layout, live, pendingBytes))
+                .ifPresent(memory -> forecasts.put(Resource.MEMORY, memory));
+        forecasts.put(
+                Resource.DISK,
+                DiskForecast.of(layout, live, live.size() == roster.lineup().count(), pendingBytes));
+        Forecast tightest =
+                forecasts.values().stream().reduce(Forecast::orTighter).orElseThrow();
+        starved.runWhile(
+                live.values().stream().anyMatch(usage -> tightest.inputBytes() < Math.max(1, usage.wantedBytes())));
+        shortage = starved.hasReached(pendingBytes == 0 ? 0 : SETTLE_MILLIS) ? tightest.room() : null;
+        shareOut(tightest, reports, plan);
+        log();
+    }
+
+    /** Returns what fits where, by the latest reports. */
+    Loads loads() {
+        Map<Integer, Long> capacities = new HashMap<>();
+        liveReports()
+                .forEach((node, report) -> capacities.put(node, report.usage().pageCapacityBytes()));
+        return new Loads(footprints.all(), capacities);
+    }
+
+    /** Notes the node that the next plan would overload, if that is what keeps it from being made. */
+    void setOverload(@Nullable Room room) {
+        overload = room;
+    }
+
+    /** Tells whether full disks leave enough nodes for a ledger's copies. */
+    boolean canWriteLedgers() {
+        return Blame.canWriteLedgers(liveReports());
+    }
+
+    Optional<Allowance> allowanceOf(int node) {
+        return Optional.ofNullable(allowances.get(node));
+    }
+
+    ClusterStatus.Reserves reserves(int partitionsWithoutStandby) {
+        return new ClusterStatus.Reserves(rooms(), shortage, partitionsWithoutStandby);
+    }
+
+    private List<Room> rooms() {
+        return forecasts.values().stream().map(Forecast::room).toList();
+    }
+
+    private void noteFootprints(Collection<Usage> usages, Plan plan) {
+        usages.forEach(usage -> usage.owned().forEach(footprints::note));
+        // While all members live, each reports its own sizes, and no partition has to be placed.
+        if (!plan.members().stream().allMatch(roster::isLive)) {
+            footprints.recallIfUnknown();
+        }
+        int partitionsEach = Math.ceilDiv(plan.owners().length, plan.ownerNodes().length);
+        usages.stream()
+                .mapToLong(Usage::pageCapacityBytes)
+                .min()
+                .ifPresent(least -> footprints.setToleranceBytes(least / CAPACITY_PER_TOLERATED_BYTE / partitionsEach));
+    }
+
+    private void shareOut(Forecast tightest, Map<Integer, Report> reports, Plan plan) {
+        long shareBytes = Math.ceilDiv(tightest.inputBytes(), plan.ownerNodes().length);
+        boolean diskIsScarce =
+                rooms().stream().anyMatch(room -> room.resource() == Resource.DISK && room.deservesWarning());
+        reports.forEach((node, report) -> allowances.put(
+                node,
+                new Allowance(
+                        report.incarnation(),
+                        report.usage().admittedBytes() + shareBytes,
+                        tightest.inputBytes(),
+                        shortage,
+                        diskIsScarce)));
+    }
+
+    private void log() {
+        Optional<String> refusal = Optional.ofNullable(shortage).map(Room::refusal);
+        Timeout quiet = refusal.isPresent() ? sinceRefusal : sinceWarning;
+        if (!quiet.isWithin(LOG_MILLIS)) {
+            refusal.or(() -> rooms().stream()
+                            .filter(Room::deservesWarning)
+                            .map(Room::warning)
+                            .findFirst())
+                    .ifPresent(message -> {
+                        LOG.warn("{}", message);
+                        quiet.restart();
+                    });
+        }
+    }
+
+    private Map<Integer, Report> liveReports() {
+        Map<Integer, Report> reports = new TreeMap<>();
+        roster.nodes().forEach(node -> roster.live(node).ifPresent(report -> reports.put(node, report)));
+        return reports;
+    }
+}

@@ -1,0 +1,290 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.platform.Lineup;
+import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.world.Machine;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster that fills up warns, refuses writes, stays able to lose a node, and goes on when it is given room. */
+class BudgetTest {
+    private static final long PAGE_BYTES = 300_000;
+    private static final long DISK_BYTES = 2_000_000;
+    private static final long PLENTY = 1 << 30;
+    private static final int BATCH_RECORDS = 100;
+    private static final int MAX_FILL_MILLIS = 150_000;
+    private static final int MAX_STATUS_CALLS = 50;
+    private static final int SETTLE_MILLIS = 10_000;
+
+    private final Scenario s = new Scenario(1);
+    private CompletableFuture<?> writer = CompletableFuture.completedFuture(null);
+    private boolean writing = true;
+    private long nextWindow;
+    private double fullestPool;
+
+    BudgetTest() {
+        s.partitions = 40;
+        s.workload = new Components(ComponentsJob.DEFAULT, Integer.MAX_VALUE);
+        s.tuning = s.tuning.withSegmentBytes(1 << 12);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClusterWhoseMemoryIsFullSurvivesTheLossOfANode(boolean coordinator) {
+        s.run(() -> {
+            fillMemory();
+            int victim = (status().coordinator() + (coordinator ? 0 : 1)) % s.nodes;
+
+            s.cluster.crash(victim);
+            s.await("take the partitions over", () -> hasPlacedAll(status()));
+            s.clients.readWhole(status().published());
+            // Long enough for new standbys to be chosen, and to want images.
+            s.world.sleep(70_000);
+
+            assertThat(fullestPool).isBetween(0.7, 1.0);
+            restartWithPages(s.cluster.nodes(), PLENTY);
+            assertWritesGoOn();
+        });
+    }
+
+    @Test
+    void partitionsThatFitNowhereWaitUntilANodeReturns() {
+        s.run(() -> {
+            fillMemory();
+            int coordinator = status().coordinator();
+            long epoch = status().epoch();
+
+            List.of(coordinator, (coordinator + 1) % s.nodes).forEach(s.cluster::crash);
+            s.world.sleep(30_000);
+
+            assertThat(status().epoch()).isEqualTo(epoch);
+            assertThat(status().blockedBy()).contains("short of memory");
+            s.cluster.start(coordinator);
+            s.await("take the partitions over", () -> hasPlacedAll(status()));
+            s.clients.readWhole(status().published());
+            assertThat(fullestPool).isLessThan(1);
+        });
+    }
+
+    @Test
+    void nodesThatAllRestartWithTooLittleMemoryLoadNothingAndSayWhy() {
+        s.run(() -> {
+            fillMemory();
+
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES / 2);
+            s.world.sleep(SETTLE_MILLIS);
+
+            assertThat(status().blockedBy()).contains("short of memory");
+            assertThat(s.cluster.nodes()).allMatch(node -> s.cluster.pages(node).usedBytes() == 0);
+            restartWithPages(s.cluster.nodes(), PLENTY);
+            assertWritesGoOn();
+        });
+    }
+
+    @Test
+    void aFullClusterTakesWritesAgainWhenNodesAreAdded() {
+        s.nodes = 8;
+        s.runFromTheStart(() -> {
+            s.cluster.site().setLineup(Lineup.of(5), 0);
+            fillMemory();
+
+            s.cluster.site().setLineup(Lineup.of(8), 0);
+
+            assertWritesGoOn();
+            assertThat(fullestPool).isLessThan(1);
+        });
+    }
+
+    @Test
+    void aClusterThatIsNearlyFullTakesWritesWhileANodeIsDown() {
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            while (status().reserves().rooms().getFirst().share() < 0.85) {
+                requireTimeLeft();
+                writeWindow();
+            }
+
+            s.cluster.crash(4);
+            s.await("take the partitions over", () -> hasPlacedAll(status()));
+
+            s.clients.expect("write", this::writeWindow);
+            s.clients.verify(2);
+        });
+    }
+
+    @Test
+    void windowsOnTheWallClockAreNotHeldForWritesThatWillNotFit() {
+        s.clock = ClockMode.WALL;
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES / 4);
+            s.world.start(() -> {
+                while (true) {
+                    long[] times = new long[BATCH_RECORDS];
+                    Arrays.fill(times, now());
+                    s.clients.writer().submitAt(times);
+                    s.world.sleep(200);
+                }
+            });
+            awaitShortage(Resource.MEMORY);
+
+            for (int look = 0; look < 20; look++) {
+                s.world.sleep(1_000);
+                assertThat(now() / s.windowMillis - status().published()).isLessThanOrEqualTo(4);
+            }
+        });
+    }
+
+    @Test
+    void disksThatFillUpDropTheirCachesAndThenRefuseWritesWithRoomToLoseANode() {
+        s.run(() -> {
+            s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, DISK_BYTES));
+            long epoch = status().epoch();
+
+            fill(Resource.DISK);
+
+            ClusterStatus status = status();
+            assertThat(status.epoch()).isEqualTo(epoch);
+            assertThat(status.nodes()).allMatch(node -> node.state() == NodeState.UP);
+            long ledgerBytes = 3 * s.cluster.site().ledgers().bytes();
+            assertThat(ledgerBytes).isBetween(2 * DISK_BYTES, 4 * DISK_BYTES);
+            s.clients.readWhole(status().published());
+            s.cluster.crash(4);
+            s.await("take the partitions over", () -> hasPlacedAll(status()));
+            s.clients.readWhole(status().published());
+
+            s.cluster.start(4);
+            s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, PLENTY));
+            assertWritesGoOn();
+            s.await("make standbys", () -> status().reserves().partitionsWithoutStandby() == 0);
+        });
+    }
+
+    @Test
+    void disksThatSomethingElseFillsUnderARunningWindowCostNoPlansAndNoNodes() {
+        s.run(() -> {
+            writeWindow();
+            long epoch = status().epoch();
+            s.submit(nextWindow, 1);
+            List<Machine> most = List.of(0, 1, 2, 3).stream()
+                    .map(s.cluster.site().topology()::machine)
+                    .toList();
+
+            most.forEach(machine -> machine.setDiskFull(true));
+            s.close(nextWindow++);
+            startWriting();
+            s.world.sleep(180_000);
+
+            ClusterStatus status = status();
+            assertThat(status.epoch()).isEqualTo(epoch);
+            assertThat(status.nodes()).noneMatch(node -> node.state() == NodeState.EXCLUDED);
+            assertThat(status.blockedBy()).contains("short of disk");
+            s.clients.readWhole(0);
+            most.forEach(machine -> machine.setDiskFull(false));
+            assertWritesGoOn();
+        });
+    }
+
+    private void fillMemory() {
+        restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+        s.probe.anyCall = () -> s.cluster.nodes().forEach(node -> {
+            var pool = s.cluster.pages(node);
+            fullestPool = Math.max(fullestPool, (double) pool.usedBytes() / pool.capacityBytes());
+        });
+        fill(Resource.MEMORY);
+    }
+
+    private void fill(Resource resource) {
+        startWriting();
+        while (status().reserves().rooms().stream().noneMatch(Room::deservesWarning)) {
+            s.world.sleep(100);
+            requireTimeLeft();
+        }
+        assertThat(status().ready()).isTrue();
+        awaitShortage(resource);
+    }
+
+    /** A refusal may pass, when accepted input turns out to need less than it might have. */
+    private void awaitShortage(Resource resource) {
+        long since = s.world.millis();
+        for (int batches = -1; s.world.millis() - since < SETTLE_MILLIS; s.world.sleep(500)) {
+            requireTimeLeft();
+            if (status().ready() || batches != s.clients.batches()) {
+                since = s.world.millis();
+                batches = s.clients.batches();
+            }
+        }
+        assertThat(status().reserves().shortage().resource()).isEqualTo(resource);
+        assertThat(status().blockedBy())
+                .containsIgnoringCase("short of " + resource)
+                .containsPattern("Node \\d");
+    }
+
+    private void requireTimeLeft() {
+        assertThat(s.world.millis()).as(() -> "Not full yet: " + status()).isLessThan(MAX_FILL_MILLIS);
+    }
+
+    private void startWriting() {
+        writer = s.world.fork(() -> {
+            while (writing) {
+                writeWindow();
+            }
+        });
+    }
+
+    private void writeWindow() {
+        s.submit(nextWindow, BATCH_RECORDS);
+        s.close(nextWindow);
+        nextWindow++;
+        s.world.sleep(300);
+    }
+
+    private void assertWritesGoOn() {
+        long window = nextWindow;
+        s.await("write", () -> nextWindow > window + 3);
+        writing = false;
+        s.await("stop writing", writer::isDone);
+        s.clients.verify(3);
+    }
+
+    private void restartWithPages(List<Integer> nodes, long bytes) {
+        nodes.forEach(s.cluster::crash);
+        s.cluster.setPageBytes(bytes);
+        nodes.forEach(s.cluster::start);
+        s.world.sleep(SETTLE_MILLIS);
+    }
+
+    private boolean hasPlacedAll(ClusterStatus status) {
+        return status.nodes().stream()
+                                .filter(node -> node.state() == NodeState.UP)
+                                .mapToInt(ClusterStatus.NodeStatus::partitions)
+                                .sum()
+                        == s.partitions
+                && status.nodes().stream().anyMatch(node -> node.state() == NodeState.DOWN);
+    }
+
+    /** A machine that is not among the nodes knows nothing. */
+    private ClusterStatus status() {
+        return Stream.generate(s.clients::status)
+                .limit(MAX_STATUS_CALLS)
+                .filter(status -> status.coordinator() != null)
+                .findFirst()
+                .orElseGet(s.clients::status);
+    }
+
+    private long now() {
+        return Machine.START_MILLIS + s.world.millis();
+    }
+}
