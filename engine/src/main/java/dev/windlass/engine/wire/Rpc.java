@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** Notices and calls between nodes. Either may be lost. Those from a node to itself skip the network and the codec. */
 public final class Rpc {
@@ -91,25 +92,57 @@ public final class Rpc {
         serve(type, fibers::runInTurn, handler);
     }
 
+    /** Like {@link #serve}, for large requests. The gate is asked on the network's thread, before one waits for a turn. */
+    public <R extends Record, Q extends Record & Request<R>> void serveThrough(
+            Gate<Q> gate, Class<Q> type, Function<Q, R> handler) {
+        addRoute(new Route(type, answerClassOf(type), Runnable::run, (sender, envelope) -> {
+            Q request = type.cast(envelope.body());
+            try {
+                gate.enter(request);
+            } catch (EngineException refusal) {
+                refuse(sender, envelope, refusal);
+                return;
+            }
+            fibers.spawn(() -> {
+                try {
+                    answer(sender, envelope, () -> handler.apply(request));
+                } finally {
+                    gate.leave(request);
+                }
+            });
+        }));
+    }
+
     private <R extends Record, Q extends Record & Request<R>> void serve(
             Class<Q> type, Consumer<Runnable> runner, Function<Q, R> handler) {
-        Class<?> answerClass =
-                (Class<?>) ((ParameterizedType) type.getGenericInterfaces()[0]).getActualTypeArguments()[0];
-        addRoute(new Route(type, answerClass, runner, (sender, envelope) -> {
-            Q request = type.cast(envelope.body());
-            Consumer<Envelope> reply = outcome -> {
-                if (envelope.kind() == Envelope.Kind.REQUEST) {
-                    send(sender, request.lane(), outcome);
-                }
-            };
-            try {
-                reply.accept(
-                        new Envelope(Envelope.Kind.ANSWER, envelope.type(), envelope.call(), handler.apply(request)));
-            } catch (EngineException e) {
-                var refusal = new Envelope.Refusal(e.reason(), String.valueOf(e.getMessage()));
-                reply.accept(new Envelope(Envelope.Kind.REFUSAL, envelope.type(), envelope.call(), refusal));
-            }
-        }));
+        addRoute(new Route(
+                type,
+                answerClassOf(type),
+                runner,
+                (sender, envelope) -> answer(sender, envelope, () -> handler.apply(type.cast(envelope.body())))));
+    }
+
+    private void answer(int sender, Envelope request, Supplier<Record> handler) {
+        try {
+            reply(sender, request, Envelope.Kind.ANSWER, handler.get());
+        } catch (EngineException e) {
+            refuse(sender, request, e);
+        }
+    }
+
+    private void refuse(int sender, Envelope request, EngineException cause) {
+        var refusal = new Envelope.Refusal(cause.reason(), String.valueOf(cause.getMessage()));
+        reply(sender, request, Envelope.Kind.REFUSAL, refusal);
+    }
+
+    private void reply(int sender, Envelope request, Envelope.Kind kind, Record body) {
+        if (request.kind() == Envelope.Kind.REQUEST) {
+            send(sender, ((Message) request.body()).lane(), new Envelope(kind, request.type(), request.call(), body));
+        }
+    }
+
+    private static Class<?> answerClassOf(Class<?> requestClass) {
+        return (Class<?>) ((ParameterizedType) requestClass.getGenericInterfaces()[0]).getActualTypeArguments()[0];
     }
 
     /** Sends a notice, or a request that is to get no answer. */

@@ -8,6 +8,7 @@ import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
 import dev.windlass.engine.ingest.InputLog;
+import dev.windlass.engine.ingest.Intake;
 import dev.windlass.engine.ingest.ReadInput;
 import dev.windlass.engine.ingest.Submit;
 import dev.windlass.engine.protocol.ClusterView;
@@ -39,7 +40,7 @@ final class OwnerDesk {
 
     static void open(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
         OwnerDesk desk = new OwnerDesk(node, partitions, attemptIsReady);
-        node.rpc().serve(Submit.class, desk::submit);
+        node.rpc().serveThrough(new Intake(node, partitions.admission().outstanding()), Submit.class, desk::submit);
         node.rpc().serve(ReadInput.class, desk::readInput);
         node.rpc()
                 .serve(

@@ -157,7 +157,7 @@ final class Preparer {
         List<Runnable> tasks = new ArrayList<>();
         long room = PassSize.bytesForPartition(node);
         for (WindowCount count : ahead) {
-            Pass next = nextPass(count.window());
+            Pass next = nextPassWithin(count.window(), room);
             long before = next.input().records();
             log.backlog().fill(next.input(), new PassSize(room, 0));
             room -= next.input().bytes();
@@ -183,6 +183,18 @@ final class Preparer {
 
     private Pass nextPass(long window) {
         return nextPasses.computeIfAbsent(window, _ -> newPass(0, InputMark.startOf(window)));
+    }
+
+    /**
+     * Drops what was prepared of a window before earlier ones got their input, as when clients send a queue in any order.
+     * One pass's worth beyond the room stays, or every batch for an earlier window would have a later one prepared again.
+     */
+    private Pass nextPassWithin(long window, long room) {
+        Pass next = nextPass(window);
+        if (next.number() == 0 && next.input().bytes() - PassSize.bytesForPartition(node) > room) {
+            nextPasses.remove(window);
+        }
+        return nextPass(window);
     }
 
     private Pass newPass(int number, InputMark start) {

@@ -8,6 +8,7 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.ThreadScheduler;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +21,8 @@ class RpcTest {
     private final CompletableFuture<Void> asked = new CompletableFuture<>();
 
     record Question() implements Request<Request.Done> {}
+
+    record Bulky() implements Request<Request.Done> {}
 
     @BeforeEach
     void listen() {
@@ -57,6 +60,43 @@ class RpcTest {
         ends[0].crashWatcher.accept(1);
 
         assertThatThrownBy(answer::get).isInstanceOf(EngineException.class).hasMessageContaining("Node 1");
+    }
+
+    @Test
+    void aGateRefusesARequestBeforeItWaitsForATurn() {
+        CompletableFuture<Void> holdsTurn = new CompletableFuture<>();
+        CompletableFuture<Void> refused = new CompletableFuture<>();
+        Semaphore room = new Semaphore(1);
+        Gate<Bulky> gate = new Gate<>() {
+            @Override
+            public void enter(Bulky request) {
+                if (!room.tryAcquire()) {
+                    throw EngineException.unavailable("No room");
+                }
+                asked.complete(null);
+            }
+
+            @Override
+            public void leave(Bulky request) {
+                room.release();
+            }
+        };
+        ends[1].rpc.serveThrough(gate, Bulky.class, _ -> new Request.Done());
+        ends[0].rpc.serve(Bulky.class, _ -> new Request.Done());
+        ends[1].fibers.spawn(() -> {
+            holdsTurn.complete(null);
+            refused.join();
+        });
+        holdsTurn.join();
+        Supplier<Request.Done> call = () -> ends[0].rpc.call(1, new Bulky(), 30_000, () -> true);
+
+        Supplier<Request.Done> first = ends[0].fibers.begin(call);
+        asked.join();
+        assertThatThrownBy(() -> ends[0].fibers.enter(call)).hasMessage("No room");
+        refused.complete(null);
+
+        assertThat(first.get()).isNotNull();
+        room.acquireUninterruptibly();
     }
 
     /** One node, whose frames arrive on the thread that sends them. */

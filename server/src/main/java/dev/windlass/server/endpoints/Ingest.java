@@ -30,10 +30,19 @@ record Ingest(Backend backend) {
     private static final String KEY_HEADER = "Idempotency-Key";
     private static final int MAX_KEY_BYTES = 128;
 
+    /** On their way to the ledgers batches are in a node's heap several times, coming, going and waiting. */
+    private static final int HEAP_PER_BATCH_BYTE = 8;
+
+    /** What a node with the smallest budget needs for itself, for the input that it has accepted, and for its passes. */
+    private static final long HEAP_NOT_FOR_BATCHES = 68 << 20;
+
+    /** The commands and the Kafka source send no more than this at once. */
+    private static final long SMALLEST_LIMIT_BYTES = 4 << 20;
+
     void links(Call call, Reply reply) throws InterruptedException {
         backend.requireComponents();
         Encoding encoding = encodingOf(call, List.of(Encoding.values()));
-        submit(call, reply, encoding, encoding.memoryFactor(), encoding::decode);
+        submit(call, reply, encoding, encoding.memoryFactor(), body -> encoding.decode(body, maxBatchBytes()));
     }
 
     void records(Call call, Reply reply) throws InterruptedException {
@@ -42,7 +51,12 @@ record Ingest(Backend backend) {
         }
         Encoding encoding = encodingOf(call, List.of(Encoding.CSV, Encoding.JSON_LINES));
         RecordBodies bodies = new RecordBodies(new InputColumns(backend.plan()));
-        submit(call, reply, encoding, RecordBodies.MEMORY_FACTOR, body -> bodies.decode(encoding, body));
+        submit(
+                call,
+                reply,
+                encoding,
+                RecordBodies.MEMORY_FACTOR,
+                body -> bodies.decode(encoding, body, maxBatchBytes()));
     }
 
     private void submit(Call call, Reply reply, Encoding encoding, int memoryFactor, Function<byte[], Batch> decoder)
@@ -53,12 +67,9 @@ record Ingest(Backend backend) {
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
         Engine engine = backend.engine();
 
-        byte[] body = call.body(memoryFactor);
+        byte[] body = call.body(memoryFactor, maxBatchBytes());
         long fingerprint = encoding.fingerprint(body);
-        Batch batch = Problem.onBadInput(() -> decoder.apply(body));
-        if (batch.rows().encodedBytes() > Submission.MAX_BYTES) {
-            throw new Problem(413, "The body holds too many links for one batch: send its " + batch.size() + " in two");
-        }
+        Batch batch = decode(body, decoder);
         AccountFilter.Outcome now = denyList(key).apply(batch.rows());
         Verdict verdict = engine.submit(new Submission(key, fingerprint, now.allowed(batch.rows()), now.note(), until));
         // The verdict may be that of an earlier request with this key, which met another list.
@@ -68,6 +79,19 @@ record Ingest(Backend backend) {
 
         reply.header(KEY_HEADER, key);
         reply.writeJson(json -> writeVerdicts(batch, denied, verdict, json));
+    }
+
+    private long maxBatchBytes() {
+        long share = (backend.settings().memoryBytes() - HEAP_NOT_FOR_BATCHES) / HEAP_PER_BATCH_BYTE;
+        return Math.clamp(share, SMALLEST_LIMIT_BYTES, Submission.MAX_BYTES);
+    }
+
+    private static Batch decode(byte[] body, Function<byte[], Batch> decoder) {
+        try {
+            return Problem.onBadInput(() -> decoder.apply(body));
+        } catch (Batch.TooLarge e) {
+            throw new Problem(413, String.valueOf(e.getMessage()));
+        }
     }
 
     private AccountFilter denyList(String key) throws InterruptedException {

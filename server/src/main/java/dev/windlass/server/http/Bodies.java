@@ -23,16 +23,21 @@ final class Bodies {
 
     private Bodies() {}
 
-    /** Returns the body, after calling {@code reserve} with each further number of bytes that it is about to take. */
-    static byte[] read(Request request, LongConsumer reserve) {
+    /**
+     * Returns the body, after calling {@code reserve} with each further number of bytes that it is about to take.
+     *
+     * @param affordableBytes a limit that follows from the heap, and counts if it is below {@link #MAX_BYTES}
+     */
+    static byte[] read(Request request, long affordableBytes, LongConsumer reserve) {
+        int maxBytes = (int) Math.min(MAX_BYTES, affordableBytes);
         String coding = request.getHeaders().get(HttpHeader.CONTENT_ENCODING);
         if (coding != null && !coding.equalsIgnoreCase("identity")) {
             throw new Problem(HttpStatus.UNSUPPORTED_MEDIA_TYPE_415, "Send the body without a Content-Encoding");
         }
-        if (request.getLength() > MAX_BYTES) {
-            throw tooLarge();
+        if (request.getLength() > maxBytes) {
+            throw tooLarge(maxBytes);
         }
-        int limit = request.getLength() < 0 ? MAX_BYTES : (int) request.getLength();
+        int limit = request.getLength() < 0 ? maxBytes : (int) request.getLength();
         // Closing the stream early would fail the request, and the refusal with it.
         InputStream in = Content.Source.asInputStream(request);
         byte[] body = {};
@@ -54,7 +59,7 @@ final class Bodies {
                 }
             }
             if (in.read() >= 0) {
-                throw tooLarge();
+                throw tooLarge(maxBytes);
             }
             return body;
         } catch (IOException | RuntimeException e) {
@@ -72,11 +77,11 @@ final class Bodies {
         return Problem.badRequest("The body is cut short, or its chunks are malformed, after " + size + " bytes");
     }
 
-    private static Problem tooLarge() {
-        return new Problem(
-                        HttpStatus.PAYLOAD_TOO_LARGE_413,
-                        "The body is larger than the limit of " + (MAX_BYTES >> 20) + " MiB")
-                .closing();
+    private static Problem tooLarge(int maxBytes) {
+        String limit = maxBytes == MAX_BYTES
+                ? (MAX_BYTES >> 20) + " MiB"
+                : maxBytes + " bytes that this node's heap sets: send it in parts, or give the node more --memory";
+        return new Problem(HttpStatus.PAYLOAD_TOO_LARGE_413, "The body is larger than the limit of " + limit).closing();
     }
 
     private static Problem tooSlow() {

@@ -65,7 +65,12 @@ public final class Call {
      * @param memoryFactor how many bytes the endpoint will need for each byte of the body, that byte included
      */
     public byte[] body(int memoryFactor) {
-        return Bodies.read(request, bytes -> reserve(bytes * memoryFactor));
+        return body(memoryFactor, Bodies.MAX_BYTES);
+    }
+
+    /** Like {@link #body(int)}, with a limit that a small heap may set below the usual one. */
+    public byte[] body(int memoryFactor, long affordableBytes) {
+        return Bodies.read(request, affordableBytes, bytes -> reserve(bytes * memoryFactor));
     }
 
     /** Reads a body that is a JSON object with exactly one field, and returns what {@code reader} makes of its value. */

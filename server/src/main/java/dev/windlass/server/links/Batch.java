@@ -16,10 +16,20 @@ public final class Batch {
     /** A link that is not valid. Its index counts all links of the request, from 0. */
     public record Invalid(int index, String detail) {}
 
+    /** A body decodes to more than the limit. */
+    public static final class TooLarge extends RuntimeException {
+        private TooLarge(long maxBytes, int links) {
+            super("The body holds too many links for one batch: its first %d take more than the limit of %d bytes"
+                    .formatted(links, maxBytes));
+        }
+    }
+
     private final Rows rows;
+    private final long maxBytes;
     private final List<Invalid> invalid = new ArrayList<>();
 
-    Batch(int width) {
+    Batch(int width, long maxBytes) {
+        this.maxBytes = maxBytes;
         this.rows = new Rows(width);
     }
 
@@ -35,6 +45,13 @@ public final class Batch {
     /** Returns the number of links, valid or not. */
     public int size() {
         return rows.size() + invalid.size();
+    }
+
+    /** Comes after each link, since a text can decode to several times its size. */
+    void requireWithinLimit() {
+        if (rows.encodedBytes() > maxBytes) {
+            throw new TooLarge(maxBytes, size());
+        }
     }
 
     void addInvalid(IllegalArgumentException cause) {

@@ -69,6 +69,7 @@ final class CsvLinks {
         } catch (IllegalArgumentException e) {
             batch.addInvalid(e);
         }
+        batch.requireWithinLimit();
     }
 
     /** Refuses our columns in another order, whose rows would otherwise become wrong links for ever. */

@@ -2,6 +2,7 @@ package dev.windlass.server.links;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.engine.Submission;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -47,13 +48,19 @@ public enum Encoding {
         return Hashing.xxh3_64(mediaType.hashCode()).hashBytesToLong(body);
     }
 
+    /** Like {@link #decode(byte[], long)}, with the engine's largest limit. */
+    public Batch decode(byte[] body) {
+        return decode(body, Submission.MAX_BYTES);
+    }
+
     /**
      * Reads a body, which it may overwrite.
      *
+     * @throws Batch.TooLarge as soon as the links take more than {@code maxBytes}
      * @throws IllegalArgumentException if the body as a whole is malformed, with a message that a user can be shown
      */
-    public Batch decode(byte[] body) {
-        Batch batch = new Batch(LinkRows.WIDTH);
+    public Batch decode(byte[] body, long maxBytes) {
+        Batch batch = new Batch(LinkRows.WIDTH, maxBytes);
         switch (this) {
             case BINARY -> readBinary(body, batch);
             case CSV -> new CsvLinks(body, textStart(body)).readInto(batch);
@@ -72,6 +79,7 @@ public enum Encoding {
         ByteBuffer in = ByteBuffer.wrap(body).order(ByteOrder.LITTLE_ENDIAN);
         for (int at = 0; at < body.length; at += BINARY_LINK_BYTES) {
             LinkRows.add(batch.rows(), in.getLong(at), in.getLong(at + Long.BYTES), in.getLong(at + 2 * Long.BYTES));
+            batch.requireWithinLimit();
         }
     }
 

@@ -32,6 +32,7 @@ public final class JsonLinks {
             } catch (IllegalArgumentException e) {
                 batch.addInvalid(e);
             }
+            batch.requireWithinLimit();
         }
     }
 

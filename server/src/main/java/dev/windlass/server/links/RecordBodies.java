@@ -30,9 +30,9 @@ public record RecordBodies(InputColumns input) {
     /** The text as characters, and rows that take 8 bytes for a value of two. */
     public static final int MEMORY_FACTOR = 14;
 
-    /** Throws an {@link IllegalArgumentException} if the body as a whole is malformed. */
-    public Batch decode(Encoding encoding, byte[] body) {
-        Batch batch = new Batch(input.width());
+    /** Reads a body, and throws like {@link Encoding#decode(byte[], long)}. */
+    public Batch decode(Encoding encoding, byte[] body, long maxBytes) {
+        Batch batch = new Batch(input.width(), maxBytes);
         int start = Encoding.textStart(body);
         try {
             String text = UTF_8.newDecoder()
@@ -111,5 +111,6 @@ public record RecordBodies(InputColumns input) {
         } catch (IllegalArgumentException e) {
             batch.addInvalid(e);
         }
+        batch.requireWithinLimit();
     }
 }

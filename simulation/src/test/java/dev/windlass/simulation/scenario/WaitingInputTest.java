@@ -1,0 +1,39 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.simulation.workload.Components;
+import org.junit.jupiter.api.Test;
+
+/** What a node holds of input before it runs, besides its backlog, has bounds too. */
+class WaitingInputTest {
+    private static final int LINK_BYTES = 24;
+
+    /** A loop that has been dropped shows as input that is prepared a second time. */
+    @Test
+    void aQueueThatComesLatestWindowFirstIsNotAllKeptPrepared() {
+        int windows = 8;
+        int linksPerPass = 100;
+        Scenario s = new Scenario(1);
+        s.nodes = 1;
+        s.partitions = 1;
+        s.workload = new Components(ComponentsJob.CONTRACTION, 2_000);
+        s.tuning = s.tuning.withPassBytes((long) linksPerPass * LINK_BYTES);
+        long[] prepared = {0};
+        s.probe.prepare = (_, rows) -> prepared[0] += rows.size();
+        s.run(() -> {
+            for (int window = windows; window >= 1; window--) {
+                s.submit(window, linksPerPass);
+                s.world.sleep(100);
+            }
+            prepared[0] = 0;
+            s.clients.publish(windows);
+            s.clients.verify(windows);
+        });
+
+        assertThat((long) windows * linksPerPass - prepared[0])
+                .as("links kept prepared")
+                .isLessThanOrEqualTo(2L * linksPerPass);
+    }
+}
