@@ -41,10 +41,12 @@ final class DeltaColumn {
         return bytes;
     }
 
-    /** {@code bytes} is what {@link #bytes} has returned. */
-    static void write(long[] fields, int column, int width, int rows, long bytes, ByteBuffer out) {
-        // The length takes as much room as the last half needs to be written whole.
-        byte[] packed = new byte[Math.toIntExact(bytes)];
+    static long maxBytes(int rows) {
+        return Integer.BYTES + rows * (1L + Long.BYTES);
+    }
+
+    static void write(long[] fields, int column, int width, int rows, ByteBuffer out) {
+        byte[] packed = new byte[Math.toIntExact(maxBytes(rows))];
         int position = 0;
         long newer = 0;
         long older = 0;

@@ -22,6 +22,14 @@ final class FixedWidthColumn {
         return (HEADER_WORDS + (long) words(rows, varyingBits(fields, column, width, rows))) * Long.BYTES;
     }
 
+    static long maxBytes(int rows) {
+        return (HEADER_WORDS + (long) rows) * Long.BYTES;
+    }
+
+    static int bitsPerField(long[] fields, int column, int width, int rows) {
+        return valueBits(varyingBits(fields, column, width, rows));
+    }
+
     static void write(long[] fields, int column, int width, int rows, ByteBuffer out) {
         long mask = varyingBits(fields, column, width, rows);
         int count = words(rows, mask);

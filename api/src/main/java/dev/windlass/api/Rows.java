@@ -223,6 +223,11 @@ public final class Rows implements RowView {
                 : encodedBytes() - (long) size * width * Long.BYTES + PackedFields.bytes(fields, width, size);
     }
 
+    /** Returns a bound on {@link #packedBytes} that reads no field. */
+    public long maxPackedBytes() {
+        return encodedBytes() - (long) size * width * Long.BYTES + PackedFields.maxBytes(width, size);
+    }
+
     /** Like {@link #writeTo}, but leaves out the bits of each field that it shares with other rows. */
     public void writePackedTo(ByteBuffer out) {
         if (size < MIN_PACKED_ROWS) {

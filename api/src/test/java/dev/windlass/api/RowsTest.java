@@ -19,6 +19,7 @@ class RowsTest {
             ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(rows.packedBytes()))
                     .order(round % 2 == 0 ? ByteOrder.LITTLE_ENDIAN : ByteOrder.BIG_ENDIAN);
 
+            assertThat(rows.packedBytes()).isLessThanOrEqualTo(rows.maxPackedBytes());
             rows.writePackedTo(buffer);
             assertThat(buffer.hasRemaining()).isFalse();
             Rows read = Rows.readFrom(buffer.flip());

@@ -61,9 +61,8 @@ public final class PageLog implements AutoCloseable {
         return (firstInMemory - firstPage) << pageShift;
     }
 
-    /** Adds all of the bytes, or if it throws none. */
-    public void append(byte[] source) {
-        int length = source.length;
+    /** Adds the first bytes of an array, or if it throws none. */
+    public void append(byte[] source, int length) {
         for (int done = 0; done < length; ) {
             int start = offsetInPage(end + done);
             int part = Math.min(length - done, pageBytes - start);

@@ -23,8 +23,11 @@ final class DiskCopy {
     private static final String IMAGE = "image";
     private static final String DRAFT = "image.draft";
 
-    /** The tail that makes a new image worth writing, as a share of the last. Replaying it takes as long as reading that. */
-    private static final int IMAGE_BYTES_PER_TAIL_BYTE = 4;
+    /** The tail that makes a new image worth writing, as a share of the last. Replaying it takes a few times as long as reading that. */
+    private static final int IMAGE_BYTES_PER_TAIL_BYTE = 8;
+
+    /** The share of its rows that a table may gain in a tail, where a row takes a little less than in an image. */
+    static final double GROWTH_IN_A_TAIL = 1.25 / IMAGE_BYTES_PER_TAIL_BYTE;
 
     private final Folder folder;
     private final PagePool pool;

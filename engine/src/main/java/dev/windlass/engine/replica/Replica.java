@@ -212,6 +212,13 @@ public final class Replica {
         }
     }
 
+    /** Like {@link #writeImage}, for state that no window waits for. An index that grew in the tail's replay would triple its time. */
+    void writeImageWithRoomForTail() {
+        CarriedState state = Objects.requireNonNull(memory).state();
+        fibers.compute(1, () -> state.makeRoom(DiskCopy.GROWTH_IN_A_TAIL));
+        writeImage();
+    }
+
     /** Frees the memory, without waiting. */
     public void unload() {
         MemoryCopy copy = memory;

@@ -128,7 +128,7 @@ final class Standby {
             caughtUp = true;
         }
         if (wantsImage) {
-            replica.writeImage();
+            replica.writeImageWithRoomForTail();
         }
         if (!belongsInMemory(journal)) {
             replica.unloadAndWait();

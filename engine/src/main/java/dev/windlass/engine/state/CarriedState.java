@@ -194,6 +194,12 @@ public final class CarriedState implements AutoCloseable {
         return parts.stream().anyMatch(Part::spill);
     }
 
+    /** Grows at one go every index that could not take that share of further rows. That takes up to a second. */
+    public synchronized void makeRoom(double share) {
+        requireUsable();
+        tables.values().forEach(table -> table.index.makeRoom(share));
+    }
+
     /** Returns about how many bytes the newest version holds, without its indexes and its history. */
     public synchronized long contentBytes() {
         return parts.stream().mapToLong(Part::contentBytes).sum();

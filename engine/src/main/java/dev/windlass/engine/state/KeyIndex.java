@@ -92,6 +92,16 @@ final class KeyIndex implements AutoCloseable {
         rows.truncate(newSize);
     }
 
+    /** Grows now, at one go, unless the table can gain that share of its rows without growing. */
+    void makeRoom(double share) {
+        int expected = (int) Math.min(rows.size() * (1 + share), rowsAt(LOAD_TO_GROW, MAX_BUCKETS) - 1);
+        if (expected >= rowsAt(LOAD_TO_GROW, buckets.count())) {
+            Buckets next = largerFor(expected);
+            next.addUpTo(rows.size());
+            switchTo(next);
+        }
+    }
+
     /** Adds the index of the first rows to an image, and returns its number of buckets. */
     int save(int size, ImageFile.Draft image) {
         buckets.save(size, image);
@@ -140,14 +150,18 @@ final class KeyIndex implements AutoCloseable {
             long added = Math.max(ROWS_PER_STEP, size - buckets.indexed());
             next.addUpTo(room <= added ? size : (int) (next.indexed() + (size - next.indexed()) * added / room));
             if (next.indexed() == size) {
-                Buckets outgrown = buckets;
-                buckets = next;
-                larger = null;
-                outgrown.close();
+                switchTo(next);
             }
         }
         buckets.addUpTo(size);
         nextStepAt = Math.max(rowsAt(LOAD_TO_GROW, buckets.count()), larger == null ? 0 : size + ROWS_PER_STEP - 1);
+    }
+
+    private void switchTo(Buckets next) {
+        Buckets outgrown = buckets;
+        buckets = next;
+        larger = null;
+        outgrown.close();
     }
 
     private Buckets largerFor(int size) {

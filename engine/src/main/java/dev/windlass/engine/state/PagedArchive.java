@@ -146,12 +146,13 @@ final class PagedArchive implements Archive, Part {
     /** A job's stack may overflow in any call here, so the block counts only once it is whole. */
     private void appendBlock(Rows block) {
         int newSize = Math.addExact(size, block.size());
-        byte[] packed = new byte[Math.toIntExact(block.packedBytes())];
-        block.writePackedTo(ByteBuffer.wrap(packed).order(ByteOrder.nativeOrder()));
+        ByteBuffer packed =
+                ByteBuffer.allocate(Math.toIntExact(block.maxPackedBytes())).order(ByteOrder.nativeOrder());
+        block.writePackedTo(packed);
         blocks.reserve((blockCount + 1L) * BLOCK_FIELDS * Long.BYTES);
         blocks.setLong((long) blockCount * BLOCK_FIELDS + FIRST_ROW, size);
         blocks.setLong((long) blockCount * BLOCK_FIELDS + OFFSET, log.end());
-        log.append(packed);
+        log.append(packed.array(), packed.position());
         blockCount++;
         size = newSize;
     }

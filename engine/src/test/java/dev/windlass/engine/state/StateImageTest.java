@@ -54,6 +54,7 @@ class StateImageTest {
             published.headMap(window - KEPT_WINDOWS, true).clear();
             state.forgetBefore(window - KEPT_WINDOWS);
 
+            state.makeRoom(random.nextInt(4) * 0.1);
             long next = window + 1;
             StateImage image = state.image(window);
             boolean written = write(image, () -> {
