@@ -30,6 +30,7 @@
 
   <properties>
     <kafka.version>4.4.0</kafka.version>
+    <protobuf.version>4.36.2</protobuf.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- ./windlass takes a jar's age for the age of the whole build. -->
@@ -73,6 +74,11 @@
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-simple</artifactId>
         <version>2.0.20</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>${protobuf.version}</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -22,5 +22,78 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Compiles schemas to descriptors. No Java is generated: records are bound to these when they are first used. -->
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <!-- Later versions need Maven 3.9. -->
+        <version>3.10.3</version>
+        <configuration>
+          <protocVersion>${protobuf.version}</protocVersion>
+          <javaEnabled>false</javaEnabled>
+          <failOnMissingTargets>false</failOnMissingTargets>
+          <fatalWarnings>true</fatalWarnings>
+          <ignoreProjectDependencies>true</ignoreProjectDependencies>
+          <registerAsCompilationRoot>false</registerAsCompilationRoot>
+          <outputDescriptorIncludeImports>true</outputDescriptorIncludeImports>
+        </configuration>
+        <executions>
+          <execution>
+            <id>current</id>
+            <goals>
+              <goal>generate</goal>
+            </goals>
+            <configuration>
+              <sourceDirectories>src/main/proto</sourceDirectories>
+              <outputDescriptorFile>${project.build.outputDirectory}/dev/windlass/engine/schema/windlass.binpb</outputDescriptorFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tests</id>
+            <goals>
+              <goal>generate-test</goal>
+            </goals>
+            <configuration>
+              <sourceDirectories>src/test/proto</sourceDirectories>
+              <outputDescriptorFile>${project.build.testOutputDirectory}/dev/windlass/engine/schema/samples.binpb</outputDescriptorFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
+  <profiles>
+    <!-- A record that the schema has no place for is a fault in the source, so linting looks for it even without tests. -->
+    <profile>
+      <id>lint</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>check-schema</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <skipTests>false</skipTests>
+                  <test>SchemaTest</test>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 public record NodeList(long cluster, int version, int voterChanges, List<Entry> entries, Step step) {
     public static final int MAX_NODES = 6_000;
-    public static final StoredFormat<NodeList> FORMAT = new StoredFormat<>("list of nodes", NodeList.class, 1);
+    public static final StoredFormat<NodeList> FORMAT = new StoredFormat<>("list of nodes", NodeList.class, "NodeList");
 
     /** Where a node is, and whether it stays. */
     public record Entry(NodeAddress address, State state) {

@@ -12,42 +12,31 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 
-/** One conversation with a {@link GateServer}: a {@link Greeting}, the question's name and details, and the answer. */
+/** One conversation with a {@link GateServer}: a {@link Greeting}, a question, and the answer. */
 final class GateCall implements Closeable {
-    enum Question {
-        STANDING,
-        HISTORY,
-        LISTS,
-        RESTART
-    }
-
     private final Socket socket;
-    private final DataOutputStream out;
+    private final DataInputStream in;
 
-    GateCall(NodeConfig config, int peer, NodeAddress address, Question question, int timeoutMillis)
+    GateCall(NodeConfig config, int peer, NodeAddress address, GateQuestion question, int timeoutMillis)
             throws IOException {
         socket = config.unconnectedSocket();
         try {
             socket.connect(address.resolve(Port.BOOT_GATE), timeoutMillis);
             socket.setSoTimeout(timeoutMillis);
-            out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+            DataOutputStream out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
             out.write(Greeting.of(config, peer, Port.BOOT_GATE));
-            out.writeUTF(question.name());
+            GateQuestion.MESSAGE.write(out, question);
+            out.flush();
+            in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         } catch (IOException e) {
             socket.close();
             throw e;
         }
     }
 
-    /** Takes the question's details. */
-    DataOutputStream out() {
-        return out;
-    }
-
-    /** Sends the question. */
-    DataInputStream answer() throws IOException {
-        out.flush();
-        return new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    /** Reads the next message of the answer. */
+    <T> T read(GateMessage<T> message) throws IOException {
+        return message.read(in, Integer.MAX_VALUE);
     }
 
     @Override

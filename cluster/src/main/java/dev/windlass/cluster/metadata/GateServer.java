@@ -5,6 +5,7 @@ import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.platform.Metadata;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -27,6 +28,9 @@ final class GateServer implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(GateServer.class);
     private static final int MAX_CONVERSATIONS = 32;
     private static final int QUESTION_TIMEOUT_MILLIS = 1_000;
+
+    /** The largest question holds a list of nodes, which is a value in the metadata. */
+    private static final int MAX_QUESTION_BYTES = 2 * Metadata.MAX_VALUE_BYTES;
 
     private final RareLog refusals = new RareLog(LOG);
     private final Semaphore conversations = new Semaphore(MAX_CONVERSATIONS);
@@ -85,33 +89,25 @@ final class GateServer implements Closeable {
         byte[] greeting = new byte[Greeting.BYTES];
         in.readFully(greeting);
         Greeting.checkAnyCluster(ByteBuffer.wrap(greeting), config, Port.BOOT_GATE);
-        GateCall.Question question = readQuestion(in);
-        if (question != GateCall.Question.LISTS) {
+        GateQuestion question = GateQuestion.MESSAGE.read(in, MAX_QUESTION_BYTES);
+        if (!(question instanceof GateQuestion.ExchangeLists)) {
             Greeting.check(ByteBuffer.wrap(greeting), config, Port.BOOT_GATE);
         }
         switch (question) {
-            case STANDING -> {
-                if (GateProtocol.isFrom(in, electorate.get())) {
+            case GateQuestion.AskStanding(GateQuestion.Voter from) -> {
+                if (from.isOf(electorate.get())) {
                     GateProtocol.writeStanding(out, standing.get());
                 }
             }
-            case HISTORY -> {
-                if (GateProtocol.isFrom(in, electorate.get())) {
+            case GateQuestion.AskHistory(GateQuestion.Voter from) -> {
+                if (from.isOf(electorate.get())) {
                     GateProtocol.writeFiles(out, history.parts());
                 }
             }
-            case LISTS -> PeerCalls.answerLists(in, out, config.known());
-            case RESTART -> PeerCalls.answerRestart(out, config.known());
+            case GateQuestion.ExchangeLists lists -> PeerCalls.answerLists(lists, out, config.known());
+            case GateQuestion.Restart _ -> PeerCalls.answerRestart(out, config.known());
         }
         out.flush();
-    }
-
-    private static GateCall.Question readQuestion(DataInputStream in) throws IOException {
-        try {
-            return GateCall.Question.valueOf(in.readUTF());
-        } catch (IllegalArgumentException _) {
-            throw new ProtocolException("it asked an unknown question");
-        }
     }
 
     private void answer(Socket socket) {

@@ -5,16 +5,16 @@ import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
-import dev.windlass.engine.platform.Metadata;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Both ends of the conversations on the gate's port that any two nodes may have. They need no quorum. */
 public final class PeerCalls {
     private static final int TIMEOUT_MILLIS = 1_000;
+    private static final GateMessage<Reply> INTRODUCTION = new GateMessage<>(Reply.class, "Introduction");
+    private static final GateMessage<Restarting> RESTARTING = new GateMessage<>(Restarting.class, "Restarting");
 
     /**
      * What a peer says of itself.
@@ -23,50 +23,45 @@ public final class PeerCalls {
      */
     public record Introduction(Optional<NodeList> list, boolean waitingToJoin) {}
 
+    private record Reply(@Nullable NodeList list, boolean waitingToJoin) {}
+
+    private record Restarting() {}
+
     private PeerCalls() {}
 
     /** Tells a peer of this node's list, and hears its own. */
     public static Introduction exchangeLists(NodeConfig config, int peer, NodeAddress address) throws IOException {
-        try (GateCall call = new GateCall(config, peer, address, GateCall.Question.LISTS, TIMEOUT_MILLIS)) {
-            writeList(call.out(), config.known().list());
-            DataInputStream in = call.answer();
-            return new Introduction(readList(in), in.readBoolean());
+        var question = new GateQuestion.ExchangeLists(agreedList(config.known()));
+        try (GateCall call = new GateCall(config, peer, address, question, TIMEOUT_MILLIS)) {
+            Reply reply = call.read(INTRODUCTION);
+            return new Introduction(Optional.ofNullable(reply.list()), reply.waitingToJoin());
         }
     }
 
     /** Has a node end its process, to be started again by its supervisor. */
     public static void restart(NodeConfig config, int node) throws IOException {
         NodeAddress address = config.known().list().addressOf(node);
-        try (GateCall call = new GateCall(config, node, address, GateCall.Question.RESTART, TIMEOUT_MILLIS)) {
-            call.answer().readBoolean();
+        try (GateCall call = new GateCall(config, node, address, new GateQuestion.Restart(), TIMEOUT_MILLIS)) {
+            call.read(RESTARTING);
         }
     }
 
     /** A caller may have the wrong address, so only a list of this node's own cluster is taken from it. */
-    static void answerLists(DataInputStream in, DataOutputStream out, KnownNodes known) throws IOException {
-        readList(in).filter(list -> list.cluster() == known.list().cluster()).ifPresent(known::adopt);
-        writeList(out, known.list());
-        out.writeBoolean(known.isWaitingToJoin());
+    static void answerLists(GateQuestion.ExchangeLists question, DataOutputStream out, KnownNodes known)
+            throws IOException {
+        Optional.ofNullable(question.list())
+                .filter(list -> list.cluster() == known.list().cluster())
+                .ifPresent(known::adopt);
+        INTRODUCTION.write(out, new Reply(agreedList(known), known.isWaitingToJoin()));
     }
 
     static void answerRestart(DataOutputStream out, KnownNodes known) throws IOException {
         known.depart(new Departure(Departure.START_AGAIN, "it was asked to restart"));
-        out.writeBoolean(true);
+        RESTARTING.write(out, new Restarting());
     }
 
-    private static void writeList(DataOutputStream out, NodeList list) throws IOException {
-        byte[] bytes = list.version() == 0 ? new byte[0] : NodeList.FORMAT.encode(list);
-        out.writeInt(bytes.length);
-        out.write(bytes);
-    }
-
-    private static Optional<NodeList> readList(DataInputStream in) throws IOException {
-        int length = in.readInt();
-        if (length < 0 || length > Metadata.MAX_VALUE_BYTES) {
-            throw new ProtocolException("it sent a list of nodes of " + length + " bytes");
-        }
-        byte[] bytes = new byte[length];
-        in.readFully(bytes);
-        return length == 0 ? Optional.empty() : Optional.of(NodeList.FORMAT.decode(bytes));
+    private static @Nullable NodeList agreedList(KnownNodes known) {
+        NodeList list = known.list();
+        return list.version() == 0 ? null : list;
     }
 }

@@ -14,7 +14,7 @@ public record Page(long window, int partition, long position, long next, WindowC
     public static final long FIRST = 0;
     public static final long END = -1;
 
-    private static final StoredFormat<Page> FORMAT = new StoredFormat<>("page of a backup", Page.class, 2).orEarlier();
+    private static final StoredFormat<Page> FORMAT = new StoredFormat<>("page of a backup", Page.class, "BackupPage");
 
     /** Returns the stored form, which ends with its own checksum. */
     public byte[] encode() {

@@ -35,83 +35,11 @@ record Control(
         Holds holds,
         @Nullable Origin origin) {
     static final String KEY = "control";
-    static final StoredFormat<Control> FORMAT = new StoredFormat<>("control record", Control.class, 3)
-            .orOlder(new StoredFormat<>("control record", Format2.class, 2), Format2::upgrade)
-            .orOlder(new StoredFormat<>("control record", Format1.class, 1), Format1::upgrade);
+    static final StoredFormat<Control> FORMAT = new StoredFormat<>("control record", Control.class, "Control");
 
     /** Finished passes, and the latest cut of the pass after them. */
     record Underway(Passes passes, Attachment.@Nullable Cut cut) {
         static final Underway NOTHING = new Underway(Passes.NONE, null);
-    }
-
-    /** A plan as releases up to 0.2.0 stored it, whose base was always a whole window. */
-    record PlanFormat2(
-            long epoch,
-            Shape shape,
-            List<Plan.Member> members,
-            int[] owners,
-            long[] ownedSince,
-            boolean grid,
-            long base,
-            Attachment.@Nullable Cut resume) {
-        Plan upgrade() {
-            return new Plan(epoch, shape, members, owners, ownedSince, grid, Version.endOf(base), resume);
-        }
-    }
-
-    /** As release 0.2.0 stored it. */
-    record Format2(
-            long term,
-            int coordinator,
-            long aliveAt,
-            long calmUntil,
-            PlanFormat2 plan,
-            Watermark watermark,
-            History history,
-            Attachment.@Nullable Cut cut,
-            Holds holds,
-            @Nullable Origin origin) {
-        /** Any published window may have had input. */
-        Control upgrade() {
-            return new Control(
-                    term,
-                    coordinator,
-                    aliveAt,
-                    calmUntil,
-                    plan.upgrade(),
-                    watermark,
-                    history,
-                    history.published(),
-                    new Underway(Passes.NONE, cut),
-                    holds,
-                    origin);
-        }
-    }
-
-    /** As release 0.1.0 stored it. */
-    record Format1(
-            long term,
-            int coordinator,
-            long aliveAt,
-            PlanFormat2 plan,
-            Watermark watermark,
-            History history,
-            Attachment.@Nullable Cut cut) {
-        /** Drops the cut, because loops now keep other things in their state and messages. Its window runs again. */
-        Control upgrade() {
-            return new Control(
-                    term,
-                    coordinator,
-                    aliveAt,
-                    0,
-                    plan.upgrade(),
-                    watermark,
-                    history,
-                    history.published(),
-                    Underway.NOTHING,
-                    Holds.NONE,
-                    null);
-        }
     }
 
     static Control initial(Shape shape, ClockMode clock) {

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 final class HistoryPages {
     private static final int PAGE_COMMITS = 64;
     private static final int CACHED_PAGES = 512;
-    private static final StoredFormat<Page> FORMAT = new StoredFormat<>("window history", Page.class, 1);
+    private static final StoredFormat<Page> FORMAT = new StoredFormat<>("window history", Page.class, "HistoryPage");
 
     private final Fibers fibers;
     private final Metadata metadata;

@@ -16,15 +16,8 @@ record InputCheckpoint(
         List<Extents.Extent> extents,
         List<InputIndex.Bundles> bundles,
         List<WindowCount> unpublished) {
-    static final StoredFormat<InputCheckpoint> FORMAT = new StoredFormat<>("input checkpoint", InputCheckpoint.class, 2)
-            .orOlder(new StoredFormat<>("input checkpoint", Format1.class, 1), Format1::upgrade);
+    static final StoredFormat<InputCheckpoint> FORMAT =
+            new StoredFormat<>("input checkpoint", InputCheckpoint.class, "InputCheckpoint");
 
     static final InputCheckpoint NONE = new InputCheckpoint(0, List.of(), List.of(), List.of(), List.of());
-
-    /** As releases up to 0.2.0 stored it, with an extent for every window. */
-    record Format1(long position, List<Decision> decisions, List<Extents.Extent> extents) {
-        InputCheckpoint upgrade() {
-            return new InputCheckpoint(position, decisions, extents, List.of(), List.of());
-        }
-    }
 }

@@ -2,7 +2,7 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineSettings;
-import dev.windlass.engine.wire.Packed;
+import dev.windlass.engine.schema.Packed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,18 +45,6 @@ record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
             if (partOfRow[row] >= 0) {
                 parts.get(partOfRow[row]).rows.addCopy(records, row);
             }
-        }
-        return parts;
-    }
-
-    /** Bundles the later ones among parts of one window each, which are in order. */
-    static List<Part> bundle(List<Part> single) {
-        List<Part> parts = new ArrayList<>();
-        for (int first = 0; first < single.size(); first = endOfPart(first)) {
-            List<Part> some = single.subList(first, Math.min(endOfPart(first), single.size()));
-            Rows rows = new Rows(some.getFirst().rows.width());
-            some.forEach(part -> rows.addRange(part.rows, 0, part.rows.size()));
-            parts.add(new Part(some.getFirst().firstWindow, some.getLast().lastWindow, rows));
         }
         return parts;
     }

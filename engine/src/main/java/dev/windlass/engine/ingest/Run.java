@@ -28,7 +28,7 @@ final class Run implements AutoCloseable {
     private boolean closed;
 
     record Block(List<Decision> decisions) {
-        static final StoredFormat<Block> FORMAT = new StoredFormat<>("block of verdicts", Block.class, 1);
+        static final StoredFormat<Block> FORMAT = new StoredFormat<>("block of verdicts", Block.class, "VerdictBlock");
     }
 
     Run(Fibers fibers, KeyRoom room, Attachment.Verdicts name, AttachmentReader reader) {

@@ -11,7 +11,8 @@ import dev.windlass.engine.wire.StoredFormat;
  * @param filter where the pieces of the filter are
  */
 record RunIndex(long[] firstHashes, long[] starts, int largestBlockBytes, Span filter, long filterBytes) {
-    static final StoredFormat<RunIndex> FORMAT = new StoredFormat<>("index of verdicts", RunIndex.class, 1);
+    static final StoredFormat<RunIndex> FORMAT =
+            new StoredFormat<>("index of verdicts", RunIndex.class, "VerdictIndex");
 
     /** Returns the blocks that may hold hashes from {@code first} through {@code last}. */
     Span blocksOf(long first, long last) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -15,10 +14,7 @@ import java.util.function.Predicate;
  * @param garbage ledgers that are no part of the journal, and have yet to be deleted
  */
 record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, List<Long> garbage) {
-    /** Format 1 has no {@link Attachment.Verdicts}. */
-    static final StoredFormat<Manifest> FORMAT = new StoredFormat<>("journal manifest", Manifest.class, 2)
-            .orOlder(new StoredFormat<>("journal manifest", Manifest.class, 1), Function.identity());
-
+    static final StoredFormat<Manifest> FORMAT = new StoredFormat<>("journal manifest", Manifest.class, "Manifest");
     static final Manifest EMPTY = new Manifest(0, List.of(), List.of(), List.of());
 
     /**

@@ -6,7 +6,7 @@ import dev.windlass.engine.wire.StoredFormat;
 
 /** A piece of one partition's share of a loop that was saved between two supersteps. Part of the stored format. */
 public sealed interface CutPart {
-    StoredFormat<CutPart> FORMAT = new StoredFormat<>("cut of a loop", CutPart.class, 3).orEarlier();
+    StoredFormat<CutPart> FORMAT = new StoredFormat<>("cut of a loop", CutPart.class, "CutPart");
 
     /** Comes first. {@code totals} is what earlier loops of the window have published. */
     record Header(Position position, long[] totals) implements CutPart {}

@@ -21,20 +21,12 @@ public record StateRecord(
         int pass,
         List<WindowChanges> windows,
         @Nullable InputMark taken) {
-    public static final StoredFormat<StateRecord> FORMAT = new StoredFormat<>("state", StateRecord.class, 3)
-            .orOlder(new StoredFormat<>("state", Format2.class, 2), Format2::upgrade)
-            .orOlder(new StoredFormat<>("state", Format2.class, 1), Format2::upgrade);
+    public static final StoredFormat<StateRecord> FORMAT =
+            new StoredFormat<>("state", StateRecord.class, "StateRecord");
 
     /** The format of each page of a checkpoint, which stands in for the records about the windows up to its own. */
     public static final StoredFormat<WindowChanges> CHECKPOINT_PAGE =
-            new StoredFormat<>("state checkpoint", WindowChanges.class, 3).orEarlier();
-
-    /** As releases up to 0.2.0 stored it. They kept all of a window's passes or none. */
-    record Format2(long after, List<WindowChanges> windows) {
-        StateRecord upgrade() {
-            return new StateRecord(Version.endOf(after), 0, windows, null);
-        }
-    }
+            new StoredFormat<>("state checkpoint", WindowChanges.class, "WindowChanges");
 
     public long lastWindow() {
         if (taken != null) {

@@ -1,7 +1,7 @@
 package dev.windlass.engine.state;
 
 import dev.windlass.api.Rows;
-import dev.windlass.engine.wire.Packed;
+import dev.windlass.engine.schema.Packed;
 import java.util.List;
 
 /** What one pass over a window did to one partition's carried state. Part of the stored format. */

@@ -1,5 +1,6 @@
 package dev.windlass.engine.wire;
 
+import dev.windlass.engine.schema.Packed;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;

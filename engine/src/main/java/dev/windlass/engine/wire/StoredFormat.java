@@ -1,43 +1,71 @@
 package dev.windlass.engine.wire;
 
+import com.google.protobuf.Descriptors.Descriptor;
+import dev.windlass.engine.released.Released;
+import dev.windlass.engine.schema.Binding;
+import dev.windlass.engine.schema.Schema;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * The stored form of a record type: a version byte, and then the record.
- *
- * @param description what the records are, for the message that refuses a newer version
- * @param older how to read each earlier version that is still understood
+ * The stored form of a record type: a version byte, and then a message of the schema. The version stays the same when
+ * the message gains fields. It also reads the versions that were {@linkplain Released released without a schema}.
  */
-public record StoredFormat<T>(String description, Class<T> type, int version, Map<Integer, Function<byte[], T>> older) {
+public final class StoredFormat<T> {
+    /** The version of a new kind of record. Lower ones had no schema. */
+    private static final int FIRST_VERSION = 10;
+
+    private final String description;
+    private final int version;
+    private final Function<T, byte[]> writer;
+    private final Function<byte[], T> reader;
+    private final Function<byte[], Optional<T>> olderReader;
+
+    /** {@code description} says what the records are, for the message that refuses a newer version. */
+    public StoredFormat(String description, Class<T> type, String message) {
+        this(description, type, message, FIRST_VERSION);
+    }
+
+    /** For a cache whose meaning has changed, so that copies which are not {@linkplain #isCurrent current} are dropped. */
+    public StoredFormat(String description, Class<T> type, String message, int version) {
+        Descriptor descriptor = Schema.CURRENT.message(message);
+        this.description = description;
+        this.version = version;
+        Binding<T> binding = Binding.of(type, descriptor);
+        Released released = new Released(descriptor);
+        this.writer = value -> binding.measure(value).toBytes(1);
+        this.reader = bytes -> binding.decode(bytes, 1);
+        this.olderReader = bytes -> released.convert(bytes).map(converted -> binding.decode(converted, 0));
+    }
+
+    /** For an unreleased record that has no message in the schema yet. */
     public StoredFormat(String description, Class<T> type, int version) {
-        this(description, type, version, Map.of());
+        Codec codec = Codec.of(type);
+        this.description = description;
+        this.version = version;
+        this.writer = value -> {
+            byte[] bytes = new byte[Math.toIntExact(1 + codec.size(value))];
+            codec.write(value, afterVersion(bytes));
+            return bytes;
+        };
+        this.reader = bytes -> type.cast(Objects.requireNonNull(codec.read(afterVersion(bytes))));
+        this.olderReader = _ -> Optional.empty();
     }
 
-    /** Returns a format that also reads an earlier version. */
-    public <O> StoredFormat<T> orOlder(StoredFormat<O> earlier, Function<O, T> upgrade) {
-        Map<Integer, Function<byte[], T>> all = new HashMap<>(older);
-        all.put(earlier.version(), upgrade.compose(earlier::decode));
-        return new StoredFormat<>(description, type, version, Map.copyOf(all));
+    private static ByteBuffer afterVersion(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).position(1);
     }
 
-    /** Returns a format that also reads every version before it, whose bytes were a special case of its own. */
-    public StoredFormat<T> orEarlier() {
-        StoredFormat<T> all = this;
-        for (int earlier = 1; earlier < version; earlier++) {
-            all = all.orOlder(new StoredFormat<>(description, type, earlier), Function.identity());
-        }
-        return all;
+    public String description() {
+        return description;
     }
 
     public byte[] encode(T value) {
-        Codec codec = Codec.of(type);
-        byte[] bytes = new byte[Math.toIntExact(1 + codec.size(value))];
-        codec.write(value, ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).put((byte) version));
+        byte[] bytes = writer.apply(value);
+        bytes[0] = (byte) version;
         return bytes;
     }
 
@@ -47,17 +75,13 @@ public record StoredFormat<T>(String description, Class<T> type, int version, Ma
     }
 
     public T decode(byte[] bytes) {
-        ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-        int found = Byte.toUnsignedInt(in.get());
-        Function<byte[], T> upgrade = older.get(found);
-        if (upgrade != null) {
-            return upgrade.apply(bytes);
+        if (isCurrent(bytes)) {
+            return reader.apply(bytes);
         }
-        if (found != version) {
-            throw new IllegalStateException("The stored " + description + " has format " + found
-                    + ", and this release of Windlass reads format " + version
-                    + ". Run the release that wrote it, or a later one.");
-        }
-        return type.cast(Objects.requireNonNull(Codec.of(type).read(in)));
+        return olderReader
+                .apply(bytes)
+                .orElseThrow(() -> new IllegalStateException("The stored " + description + " has format "
+                        + Byte.toUnsignedInt(bytes[0]) + ", and this release of Windlass reads format " + version
+                        + ". Run the release that wrote it, or a later one."));
     }
 }

@@ -1,2 +1,2 @@
-/** Turns records into bytes, and carries them between nodes as messages and calls. */
+/** Gives records their stored form, and carries them between nodes as messages and calls. */
 package dev.windlass.engine.wire;

@@ -4,59 +4,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Rows;
-import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Span;
-import java.util.List;
+import dev.windlass.engine.loop.CutPart;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StoredFormatTest {
-    private static final StoredFormat<Sample> FORMAT = new StoredFormat<>("sample", Sample.class, 1);
-
-    record Sample(
-            boolean flag,
-            String text,
-            long[] numbers,
-            List<Attachment> members,
-            ClockMode mode,
-            Long absent,
-            Span missing,
-            Rows rows) {}
-
     @Test
-    void everyKindOfComponentSurvives() {
-        Rows rows = new Rows(2);
-        rows.add(1, Long.MIN_VALUE);
-        rows.add(2, 3);
+    void rowsKeepTheirLayoutAndTheirBytes() {
+        Rows rows = new Rows(1);
+        rows.add(Long.MIN_VALUE);
+        rows.add(2);
         rows.appendBytes(new byte[] {7, 8, 9}, 1, 2);
-        rows.add(4, 5);
-        List<Attachment> members = List.of(new Attachment.Checkpoint(3), new Attachment.Cut(1, 2, 3));
-        Sample sample = new Sample(true, "zoë", new long[] {-1, 2}, members, ClockMode.MANUAL, null, null, rows);
+        rows.add(4);
 
-        Sample decoded = FORMAT.decode(FORMAT.encode(sample));
+        byte[] stored = CutPart.FORMAT.encode(new CutPart.Input(rows));
+        Rows decoded = ((CutPart.Input) CutPart.FORMAT.decode(stored)).rows();
 
-        assertThat(decoded).usingRecursiveComparison().ignoringFields("rows").isEqualTo(sample);
-        assertThat(decoded.rows().get(0, 1)).isEqualTo(Long.MIN_VALUE);
-        assertThat(IntStream.range(0, 3).mapToObj(decoded.rows()::copyBytes))
+        assertThat(HexFormat.of().formatHex(stored))
+                .isEqualTo("0a" + "2a34" + "0a32"
+                        + "01000000030000000200000002000000"
+                        + "000000000000008002000000000000000400000000000000"
+                        + "0000000002000000" + "0809");
+        assertThat(decoded.get(0, 0)).isEqualTo(Long.MIN_VALUE);
+        assertThat(IntStream.range(0, 3).mapToObj(decoded::copyBytes))
                 .containsExactly(new byte[0], new byte[] {8, 9}, new byte[0]);
     }
 
     @Test
-    void anOlderVersionIsUpgraded() {
-        StoredFormat<Span> first = new StoredFormat<>("cut", Span.class, 1);
-        StoredFormat<Attachment.Cut> second = new StoredFormat<>("cut", Attachment.Cut.class, 2)
-                .orOlder(first, span -> new Attachment.Cut(span.end(), 0, 0));
-
-        assertThat(second.decode(first.encode(new Span(1, 2)))).isEqualTo(new Attachment.Cut(2, 0, 0));
-        assertThat(second.decode(second.encode(new Attachment.Cut(3, 4, 5)))).isEqualTo(new Attachment.Cut(3, 4, 5));
-    }
-
-    @Test
     void aNewerVersionIsRefusedByName() {
-        byte[] newer = new StoredFormat<>("span", Span.class, 2).encode(new Span(1, 2));
+        byte[] newer = new StoredFormat<>("span", Span.class, "Span", 11).encode(new Span(1, 2));
 
-        assertThatThrownBy(() -> new StoredFormat<>("span", Span.class, 1).decode(newer))
-                .hasMessageContaining("The stored span has format 2");
+        assertThatThrownBy(() -> new StoredFormat<>("span", Span.class, "Span").decode(newer))
+                .hasMessageContaining("The stored span has format 11");
     }
 }

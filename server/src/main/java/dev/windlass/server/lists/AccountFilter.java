@@ -11,7 +11,8 @@ import java.util.List;
 
 /** Finds the links that name any of some accounts. It never changes, so threads may share it. */
 public final class AccountFilter {
-    private static final StoredFormat<Note> FORMAT = new StoredFormat<>("note on denied links", Note.class, 1);
+    private static final StoredFormat<Note> FORMAT =
+            new StoredFormat<>("note on denied links", Note.class, "DeniedNote");
     private static final byte[] NO_NOTE = {};
 
     /** 32 KiB of bits stay in a core's cache, and spare the table 24 in 25 lookups even when the list is full. */

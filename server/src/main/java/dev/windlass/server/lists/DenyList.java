@@ -33,7 +33,7 @@ public final class DenyList {
     /** Allows for one node's monotonic clock running 2% faster than another's. */
     private static final int DRIFT_DIVISOR = 50;
 
-    private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("deny-list", Stored.class, 1);
+    private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("deny-list", Stored.class, "DenyList");
 
     private record Stored(List<String> accounts) {}
 

@@ -24,9 +24,8 @@ public final class Watchlists {
     public static final int MAX_ACCOUNTS = 10_000;
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,64}");
-    private static final String DESCRIPTION = "record of all watchlists";
-    private static final StoredFormat<All> FORMAT = new StoredFormat<>(DESCRIPTION, All.class, 2)
-            .orOlder(new StoredFormat<>(DESCRIPTION, Format1.class, 1), old -> new All(old.lists(), List.of()));
+    private static final StoredFormat<All> FORMAT =
+            new StoredFormat<>("record of all watchlists", All.class, "Watchlists");
 
     /** A list, with its accounts in the order in which they were added. Part of the stored format. */
     public record Watchlist(String name, List<Watched> accounts) {}
@@ -85,8 +84,6 @@ public final class Watchlists {
             }
         }
     }
-
-    private record Format1(List<Watchlist> lists) {}
 
     private final StoredValue<All> value;
 

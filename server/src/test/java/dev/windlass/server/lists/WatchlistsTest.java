@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.platform.Metadata;
-import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.http.User;
 import dev.windlass.server.lists.Watchlists.Watched;
 import dev.windlass.server.lists.Watchlists.Watchlist;
 import dev.windlass.server.support.MemoryMetadata;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,14 +21,15 @@ class WatchlistsTest {
     private static final User ADMIN = new User("root", true);
     private static final Watchlist OLD = new Watchlist("old", List.of(new Watched("7", 2)));
 
-    private record Format1(List<Watchlist> lists) {}
+    /** That list alone, as release 0.2.0 stored it. */
+    private static final String FORMAT_1 = "01010100000001030000006f6c64010000000101000000370200000000000000";
 
     private final MemoryMetadata metadata = new MemoryMetadata();
     private final Watchlists watchlists = new Watchlists(metadata);
 
     @BeforeEach
     void storeFormat1() {
-        byte[] stored = new StoredFormat<>("lists", Format1.class, 1).encode(new Format1(List.of(OLD)));
+        byte[] stored = HexFormat.of().parseHex(FORMAT_1);
         assertThat(metadata.compareAndSet("server.watchlists", Metadata.ABSENT, stored))
                 .isCompletedWithValue(true);
     }

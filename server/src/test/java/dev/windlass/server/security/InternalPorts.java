@@ -118,9 +118,7 @@ final class InternalPorts {
             case ENGINE -> request.put(Greeting.of(caller, node, port));
             // Asks for the list of nodes, and offers none.
             case BOOT_GATE ->
-                request.put(Greeting.of(caller, node, port))
-                        .put(new byte[] {0, 5, 'L', 'I', 'S', 'T', 'S'})
-                        .putInt(0);
+                request.put(Greeting.of(caller, node, port)).putInt(2).put(new byte[] {3 << 3 | 2, 0});
             // Version 2: reads entry 0 of a ledger that does not exist.
             case BOOKIE ->
                 request.putInt(20)

@@ -1,4 +1,4 @@
-package dev.windlass.engine.wire;
+package dev.windlass.engine.schema;
 
 import dev.windlass.api.Rows;
 import java.lang.annotation.ElementType;

@@ -1,0 +1,82 @@
+package dev.windlass.engine.released;
+
+import dev.windlass.api.Rows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What was in the ledgers, and in the pages of backups. */
+final class JournalRecords {
+    private JournalRecords() {}
+
+    record InputRecord(Decision decision, List<WindowRows> accepted) implements Released.Outdated {
+        /** How many windows keep a part of their own, and how many share each later part. */
+        private static final int BUNDLE_WINDOWS = 64;
+
+        /** Bundles the later windows, since sparse history would fill the memory with a part for each. */
+        @Override
+        public Record upgrade() {
+            List<Part> parts = new ArrayList<>();
+            for (int first = 0, end; first < accepted.size(); first = end) {
+                end = Math.min(first + (first < BUNDLE_WINDOWS ? 1 : BUNDLE_WINDOWS), accepted.size());
+                parts.add(Part.of(accepted.subList(first, end)));
+            }
+            return new UpgradedInput(decision, parts);
+        }
+    }
+
+    record Decision(String key, long fingerprint, long decidedAt, long lastWindow, Verdict verdict) {}
+
+    record Verdict(long fromTime, long untilTime, byte[] note) {}
+
+    record WindowRows(long window, Rows rows) {}
+
+    record DeniedNote(Rows accounts) {}
+
+    record InputCheckpoint(long position, List<Decision> decisions, List<Extent> extents) {}
+
+    record Extent(long window, Span span, long bytes) {}
+
+    record Span(long start, long end) {}
+
+    record StateRecord(long after, List<WindowChanges> windows) implements Released.Outdated {
+        @Override
+        public Record upgrade() {
+            return new UpgradedState(Version.endOf(after), windows);
+        }
+    }
+
+    record WindowChanges(long window, List<TableChanges> tables, List<ArchiveChanges> archives) {}
+
+    record TableChanges(String name, Rows added, Rows updated) {}
+
+    record ArchiveChanges(String name, Rows added) {}
+
+    sealed interface CutPart {
+        record Header(Position position, long[] totals) implements CutPart {}
+
+        record Carried(WindowChanges changes) implements CutPart {}
+
+        record LoopRows(String name, boolean keyed, Rows rows) implements CutPart {}
+
+        record Feedback(int channel, Rows messages) implements CutPart {}
+
+        record Input(Rows rows) implements CutPart {}
+    }
+
+    record Position(int stage, int superstep, int barriers, long[] aggregated) {}
+
+    record BackupPage(long window, int partition, long position, long next, WindowChanges rows) {}
+
+    private record UpgradedInput(Decision decision, List<Part> accepted) {}
+
+    private record Part(long firstWindow, long lastWindow, Rows rows) {
+        static Part of(List<WindowRows> windows) {
+            Rows rows = new Rows(windows.getFirst().rows().width());
+            windows.forEach(
+                    window -> rows.addRange(window.rows(), 0, window.rows().size()));
+            return new Part(windows.getFirst().window(), windows.getLast().window(), rows);
+        }
+    }
+
+    private record UpgradedState(Version after, List<WindowChanges> windows) {}
+}
