@@ -106,7 +106,25 @@ Three local nodes of 256 MB on a shared machine with a load average of 30 to 44,
 | 1 million a second for 20 s | 2 | 0 | 3.3 and 3.9 s | 1.0 million late, 14.5 s |
 | 300,000 a second, 20 s down | 4 | 0 | 27 to 29 s, and none by the run's end | 4.95 million late, 31 s. In another run a node stopped answering, for a cause that was not recorded. |
 
-Those runs were of `25be03b`. At `3aae9c6`, with other changes in between, the first case still passes, but in the second all three nodes ran
-out of heap after their restart, in both of two runs. One node then held 116 MB of `long` arrays and 32 MB of `int` arrays, and 84 MB was the
-unused rest of G1's regions: a batch of 600 KB takes a whole region of 1 MB, which admission does not count. The change that tipped it over has not been found.
-With `-XX:G1HeapRegionSize=4m`, one run of the same build passed with no late link.
+Those runs were of `25be03b`.
+
+## Running out of heap on the queue
+
+At `3aae9c6` all three nodes ran out of heap after their restart in the second case. The first guess was G1's regions: a batch of 600 KB takes a
+whole one, and one run with regions of 4 MB passed. Heap dumps showed that this only made it worse. Admission counted the backlog, which was the
+smallest part of a node's 256 MB:
+
+| Held by | MB | With the rest of their regions | Bound now |
+|---|---|---|---|
+| loops prepared for six windows | 87 | 131 | Two passes' input for all windows. Bounding passes left one for each window, if the latest came first. |
+| a superstep's messages | 33 | 33 | They follow the pass. |
+| 25 batches that waited in their owner | 14 | 25 | A 16th of the heap, asked on the network's thread. |
+| the backlog | 6 | 11 | As before. |
+
+Bounded passes alone made both cases pass, also with `--memory 400m`, whose heap is 114 MB. Batches of 16 MiB still ended such a node. A limit of a
+twelfth of the heap was tried first, and with batches of 9.6 MB a node died: three were in its backlog, and five more copies were coming or going.
+The limit is now an eighth of the heap beyond 68 MiB. Batches of 5.7 MB at `400m` and of 16.6 MB at `900m` then passed, with and without an outage,
+although slowly, since about one fits in a node at a time.
+
+Another collector for small heaps would end the waste in regions, and was not tried. The limits are separate shares and not one account. With those of
+reads and exports they add up to more than the heap, so these runs are evidence and no proof.

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads single records of an attachment, for any number of fibers. It keeps the ledger open between reads. */
 public final class AttachmentReader implements AutoCloseable {
+    private final Storage storage;
     private final Fibers fibers;
     private final Ledgers ledgers;
     private final Manifest.Attached attached;
@@ -17,6 +18,7 @@ public final class AttachmentReader implements AutoCloseable {
     private boolean closed;
 
     AttachmentReader(Storage storage, Manifest.Attached attached) {
+        this.storage = storage;
         this.fibers = storage.fibers();
         this.ledgers = storage.ledgers();
         this.attached = attached;
@@ -30,7 +32,7 @@ public final class AttachmentReader implements AutoCloseable {
         readers++;
         try {
             List<byte[]> records = new ArrayList<>();
-            Fragments.read(fibers, fibers.await(ledger), span, some -> {
+            Fragments.read(storage, fibers.await(ledger), span, some -> {
                 some.forEach(logged -> records.add(logged.bytes()));
                 return true;
             });

@@ -1,7 +1,6 @@
 package dev.windlass.engine.log;
 
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Ledgers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,8 +16,6 @@ final class Fragments {
     private static final int PIECE_BYTES = Ledgers.MAX_ENTRY_BYTES - 1;
     private static final byte LAST = 1;
 
-    private static final int READ_BYTES = 4 << 20;
-    private static final int MIN_READ_ENTRIES = 4;
     private static final int MAX_READ_ENTRIES = 64;
 
     private Fragments() {}
@@ -42,10 +39,10 @@ final class Fragments {
     }
 
     /**
-     * Hands over the records of a span within one ledger, some megabytes at a time, while the handler returns true.
+     * Hands over the records of a span within one ledger, some at a time, while the handler returns true.
      * Returns false if the handler did.
      */
-    static boolean read(Fibers fibers, Ledgers.Reader ledger, Span span, Predicate<List<Logged>> handler) {
+    static boolean read(Storage storage, Ledgers.Reader ledger, Span span, Predicate<List<Logged>> handler) {
         int segment = Span.segmentOf(span.start());
         int entry = Span.entryOf(span.start());
         int end = Span.entryOf(span.end());
@@ -56,15 +53,12 @@ final class Fragments {
         }
         List<byte[]> pieces = new ArrayList<>();
         int largest = 1;
-        CompletableFuture<List<byte[]>> next = readAhead(ledger, entry, end, MIN_READ_ENTRIES);
+        CompletableFuture<List<byte[]>> next =
+                readAhead(ledger, entry, end, entriesPerRead(storage, Ledgers.MAX_ENTRY_BYTES));
         while (entry < end) {
-            List<byte[]> entries = fibers.await(next);
+            List<byte[]> entries = storage.fibers().await(next);
             largest = entries.stream().mapToInt(bytes -> bytes.length).reduce(largest, Math::max);
-            next = readAhead(
-                    ledger,
-                    entry + entries.size(),
-                    end,
-                    Math.clamp(READ_BYTES / largest, MIN_READ_ENTRIES, MAX_READ_ENTRIES));
+            next = readAhead(ledger, entry + entries.size(), end, entriesPerRead(storage, largest));
             List<Logged> records = new ArrayList<>();
             for (byte[] piece : entries) {
                 pieces.add(piece);
@@ -80,6 +74,10 @@ final class Fragments {
             }
         }
         return true;
+    }
+
+    private static int entriesPerRead(Storage storage, int entryBytes) {
+        return Math.clamp(storage.readBytes() / entryBytes, 1, MAX_READ_ENTRIES);
     }
 
     private static CompletableFuture<List<byte[]>> readAhead(Ledgers.Reader ledger, int from, int end, int count) {

@@ -1,7 +1,6 @@
 package dev.windlass.engine.log;
 
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +13,7 @@ import java.util.function.Predicate;
  * writer has deleted its ledger since.
  */
 public final class JournalView {
-    private final Fibers fibers;
-    private final Ledgers ledgers;
+    private final Storage storage;
     private final Outline outline;
     private final LongFunction<Optional<Ledgers.Reader>> openAlready;
 
@@ -27,8 +25,7 @@ public final class JournalView {
     }
 
     JournalView(Storage storage, Outline outline, LongFunction<Optional<Ledgers.Reader>> openAlready) {
-        this.fibers = storage.fibers();
-        this.ledgers = storage.ledgers();
+        this.storage = storage;
         this.outline = outline;
         this.openAlready = openAlready;
     }
@@ -79,11 +76,11 @@ public final class JournalView {
     private boolean readLedger(long ledgerId, Span span, Predicate<List<Logged>> handler) {
         Optional<Ledgers.Reader> open = openAlready.apply(ledgerId);
         if (open.isPresent()) {
-            return Fragments.read(fibers, open.get(), span, handler);
+            return Fragments.read(storage, open.get(), span, handler);
         }
-        Ledgers.Reader opened = fibers.await(ledgers.peek(ledgerId, Span.entryOf(span.end())));
+        Ledgers.Reader opened = storage.fibers().await(storage.ledgers().peek(ledgerId, Span.entryOf(span.end())));
         try {
-            return Fragments.read(fibers, opened, span, handler);
+            return Fragments.read(storage, opened, span, handler);
         } finally {
             opened.close();
         }

@@ -21,6 +21,12 @@ public record NodeContext(
         Rpc rpc,
         ClusterView view,
         Router router) {
+    /** All of a node's partitions and standbys may read at once, and each holds several reads, packed and unpacked. */
+    private static final int HEAP_PER_READ_BYTE = 256;
+
+    private static final long MIN_READ_BYTES = 256 << 10;
+    private static final long MAX_READ_BYTES = 4 << 20;
+
     public static NodeContext create(int id, EngineSettings settings, Tuning tuning, JobPlan job, Platform platform) {
         Fibers fibers = new Fibers(platform.scheduler(), platform.lineup().get().count());
         Rpc rpc = new Rpc(
@@ -35,6 +41,11 @@ public record NodeContext(
     }
 
     public Storage storage() {
-        return new Storage(fibers, platform.metadata(), platform.ledgers(), tuning.segmentBytes());
+        return new Storage(
+                fibers,
+                platform.metadata(),
+                platform.ledgers(),
+                tuning.segmentBytes(),
+                Math.clamp(settings.memoryBytes() / HEAP_PER_READ_BYTE, MIN_READ_BYTES, MAX_READ_BYTES));
     }
 }

@@ -153,7 +153,7 @@ class StrayLedgersTest {
         private void open(NodeProcess process, long epoch, BiConsumer<Fibers, Journal> use) {
             Platform platform = site.platformFor(process, new SimScratch(site.meter(), process), 0);
             Fibers fibers = new Fibers(platform.scheduler(), NODES);
-            Storage storage = new Storage(fibers, platform.metadata(), platform.ledgers(), SEGMENT_BYTES);
+            Storage storage = new Storage(fibers, platform.metadata(), platform.ledgers(), SEGMENT_BYTES, 4 << 20);
             fibers.spawn(() -> {
                 Journal journal = fibers.retry(
                         () -> Journal.open(storage, "journal", epoch, fibers.newScope(), () -> {}), _ -> {});
