@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockedBy what the next window is waiting for, in words
  * @param clock {@code wall} or {@code manual}
  * @param futureWindows how many windows after the current one take links
+ * @param jobFailure where and why the job's own code has failed on the next window; null if it has not, or is cancelled
  */
 public record Status(
         boolean ready,
@@ -25,7 +26,8 @@ public record Status(
         long windowMs,
         int futureWindows,
         List<Node> nodes,
-        List<Budget> budgets) {
+        List<Budget> budgets,
+        @Nullable String jobFailure) {
 
     public Status {
         budgets = Objects.requireNonNullElse(budgets, List.of());

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch counts the times that partitions have been assigned
  * @param backlogBytes accepted input that is not published yet
  * @param blockedBy what the next window is waiting for, in words
+ * @param jobFailure where and why the job's own code has failed on the next window; empty if it has not, or is cancelled
  */
 public record ClusterStatus(
         boolean ready,
@@ -27,11 +28,12 @@ public record ClusterStatus(
         long backlogBytes,
         String blockedBy,
         Reserves reserves,
-        List<NodeStatus> nodes) {
+        List<NodeStatus> nodes,
+        String jobFailure) {
 
     /** Returns the status that a node gives while it cannot be sure of the cluster's progress. */
     public static ClusterStatus unsure(ClockMode clock, long epoch, String cause, List<NodeStatus> nodes) {
-        return new ClusterStatus(false, false, null, null, clock, null, epoch, 0, cause, Reserves.UNKNOWN, nodes);
+        return new ClusterStatus(false, false, null, null, clock, null, epoch, 0, cause, Reserves.UNKNOWN, nodes, "");
     }
 
     /**

@@ -91,7 +91,8 @@ class StepsTest {
                                 0,
                                 "",
                                 ClusterStatus.Reserves.UNKNOWN,
-                                nodes))
+                                nodes,
+                                ""))
                 .obstacle();
     }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts the coordinator's knowledge into a {@link ClusterStatus}.
  *
- * @param failure why the last attempt at the next window failed, or nothing
+ * @param failure why the last attempt at the next window failed, if it did
  * @param leastEcho a member is up only if it has answered the directive with this sequence, or a later one
  */
 record Diagnosis(
@@ -27,7 +27,7 @@ record Diagnosis(
         Roster roster,
         EngineSettings settings,
         @Nullable Batch batch,
-        String failure,
+        Report.@Nullable Failure failure,
         boolean cancelled,
         ClusterStatus.Reserves reserves,
         long leastEcho) {
@@ -60,7 +60,8 @@ record Diagnosis(
                         ? blocker(clusterTime)
                         : reserves.shortage().refusal() + ". " + blocker(clusterTime),
                 reserves,
-                nodes);
+                nodes,
+                failure != null && failure.ofJob() && !cancelled ? failure.message() : "");
     }
 
     private ClusterStatus.NodeStatus describe(int node, int partitions) {
@@ -124,10 +125,11 @@ record Diagnosis(
             return "Window " + control.origin().window() + " is being restored. If that has stopped, run it again";
         }
         if (cancelled) {
-            return ("The job is cancelled, and goes on when it is resumed. " + failure).strip();
+            return "The job is cancelled, and goes on when it is resumed."
+                    + (failure == null ? "" : " " + failure.message());
         }
-        if (!failure.isEmpty()) {
-            return "The job has failed, and will be tried again. " + failure;
+        if (failure != null) {
+            return "The job has failed, and will be tried again. " + failure.message();
         }
         if (control.plan().epoch() == 0 || !roster.hearsMajorityOfVoters()) {
             return "Waiting for nodes "
@@ -150,7 +152,8 @@ record Diagnosis(
 
     private static Optional<String> busyWith(Report report, boolean evenIfWaiting) {
         return Optional.of(report.loop().activity())
-                .filter(activity -> !activity.isEmpty() && (evenIfWaiting || !activity.contains("waiting")))
+                .filter(activity ->
+                        !activity.isEmpty() && (evenIfWaiting || !report.loop().waiting()))
                 .map(activity -> "is " + activity);
     }
 

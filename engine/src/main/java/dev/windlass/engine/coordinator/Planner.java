@@ -5,10 +5,13 @@ import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +33,7 @@ final class Planner {
     private boolean hasPlanned;
     private boolean cancelled;
     private long cancelledEpoch;
-    private String failure = "";
+    private Report.@Nullable Failure failure;
     private boolean awaitsRetry;
 
     Planner(NodeContext node, Roster roster, Membership membership, Placement placement, Budget budget) {
@@ -47,8 +50,8 @@ final class Planner {
         return hasPlanned;
     }
 
-    /** Returns why the last attempt at the next window failed, or nothing. */
-    String failure() {
+    /** Returns why the last attempt at the next window failed, if it did. */
+    Report.@Nullable Failure failure() {
         return failure;
     }
 
@@ -85,8 +88,7 @@ final class Planner {
         if (!awaitsRetry() && hasPlanned) {
             plan.members().stream()
                     .flatMap(member -> roster.current(member, plan).stream())
-                    .map(report -> report.loop().failure())
-                    .filter(text -> !text.isEmpty())
+                    .flatMap(report -> Stream.ofNullable(report.loop().failure()))
                     .findFirst()
                     .ifPresent(this::noteFailure);
         }
@@ -147,19 +149,19 @@ final class Planner {
     }
 
     void noteCommitted() {
-        failure = "";
+        failure = null;
         retries.reset();
     }
 
     /** Ends the attempt as if a member had reported the failure. */
     void noteCommitFailed(EngineException cause) {
         if (!awaitsRetry()) {
-            noteFailure(String.valueOf(cause.getMessage()));
-            LOG.warn("The attempt has failed at its commit: {}", failure, cause.getCause());
+            noteFailure(Report.Failure.of(cause));
+            LOG.warn("The attempt has failed at its commit: {}", cause.getMessage(), cause.getCause());
         }
     }
 
-    private void noteFailure(String cause) {
+    private void noteFailure(Report.Failure cause) {
         failure = cause;
         awaitsRetry = true;
         retries.fail();

@@ -113,10 +113,15 @@ public final class Exchange implements AutoCloseable {
         }
     }
 
+    /** Tells whether this member has been waiting for others for a while. */
+    public boolean isWaiting() {
+        return wait != null && node.fibers().now() - wait.since() >= SLOW_MILLIS;
+    }
+
     /** Says which nodes this member is waiting for, or nothing if it has not waited for long. */
     public String waitingFor() {
         Wait current = wait;
-        if (current == null || node.fibers().now() - current.since() < SLOW_MILLIS) {
+        if (current == null || !isWaiting()) {
             return "";
         }
         return "waiting for nodes "

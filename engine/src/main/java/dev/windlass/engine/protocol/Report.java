@@ -1,9 +1,11 @@
 package dev.windlass.engine.protocol;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.wire.Message;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,7 @@ public record Report(
                 || input.listedBelow() != earlier.input.listedBelow()
                 || loop.ready != earlier.loop.ready
                 || loop.finishedBatch() > earlier.loop.finishedBatch()
-                || !loop.failure.equals(earlier.loop.failure)
+                || !Objects.equals(loop.failure, earlier.loop.failure)
                 || !trouble.equals(earlier.trouble);
     }
 
@@ -97,16 +99,27 @@ public record Report(
      *
      * @param ready whether all its partitions are restored
      * @param activity what it is doing, in words
-     * @param failure why the attempt has ended, or nothing
+     * @param waiting whether it has been waiting for other nodes for a while
+     * @param failure why the attempt has ended, if it has
      * @param finished the last batch whose changes are durable, until it is published
      */
     public record Looping(
             boolean ready,
             String activity,
-            String failure,
+            boolean waiting,
+            @Nullable Failure failure,
             @Nullable Finished finished) {
         public long finishedBatch() {
             return finished == null ? 0 : finished.batch();
+        }
+    }
+
+    /** Why an attempt has ended. {@code ofJob} says that the job's own code failed, which another attempt will not cure. */
+    public record Failure(String message, boolean ofJob) {
+        public static Failure of(RuntimeException cause) {
+            return new Failure(
+                    String.valueOf(cause.getMessage()),
+                    cause instanceof EngineException known && known.reason() == EngineException.Reason.JOB_FAILED);
         }
     }
 

@@ -36,7 +36,7 @@ final class Attempt {
     private long lastBatch;
     private boolean ready;
     private Supplier<String> activity = () -> "stopping the previous attempt";
-    private String failure = "";
+    private Report.@Nullable Failure failure;
 
     /**
      * Starts an attempt.
@@ -71,19 +71,19 @@ final class Attempt {
     }
 
     void receive(Frame frame) {
-        if (frame.epoch() != plan.epoch() || !failure.isEmpty()) {
+        if (frame.epoch() != plan.epoch() || failure != null) {
             throw EngineException.unavailable("Node " + node.id() + " is not running epoch " + frame.epoch());
         }
         try {
             exchange.receive(frame);
         } catch (UncheckedIOException e) {
             fail(e);
-            throw EngineException.unavailable(failure);
+            throw EngineException.unavailable(String.valueOf(e.getMessage()));
         }
     }
 
     Report.Looping report() {
-        return new Report.Looping(ready, activity.get(), failure, finished);
+        return new Report.Looping(ready, activity.get(), exchange.isWaiting(), failure, finished);
     }
 
     void cancel() {
@@ -133,8 +133,8 @@ final class Attempt {
     }
 
     private void fail(RuntimeException cause) {
-        failure = String.valueOf(cause.getMessage());
-        LOG.warn("The attempt in epoch {} has failed: {}", plan.epoch(), failure, cause.getCause());
+        failure = Report.Failure.of(cause);
+        LOG.warn("The attempt in epoch {} has failed: {}", plan.epoch(), failure.message(), cause.getCause());
         scope.cancel();
         onChange.run();
     }

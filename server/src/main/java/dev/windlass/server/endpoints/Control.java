@@ -27,6 +27,7 @@ record Control(Backend backend) {
             @Nullable Long published,
             @Nullable Long firstOpenWindow,
             String blockedBy,
+            @Nullable String jobFailure,
             @Nullable Resource shortOf,
             List<Budget> budgets,
             int partitionsWithoutStandby,
@@ -65,6 +66,7 @@ record Control(Backend backend) {
                 cluster.published(),
                 cluster.firstOpenWindow(),
                 cluster.blockedBy(),
+                cluster.jobFailure().isEmpty() ? null : cluster.jobFailure(),
                 reserves.shortage() == null ? null : reserves.shortage().resource(),
                 reserves.rooms().stream()
                         .map(room -> new Budget(

@@ -14,7 +14,6 @@ import dev.windlass.server.files.Tally;
 import dev.windlass.server.jobs.InputColumns;
 import java.net.HttpURLConnection;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -121,9 +120,9 @@ public final class IngestCommand extends RemoteCommand {
                     throw e;
                 }
                 Status status = client.status();
-                Optional<String> failure = RecordUpload.failureOfJob(status);
-                if (failure.isPresent() && !hasComponents) {
-                    throw new CommandFailure("All records are safe, but the job must be fixed. " + failure.get(), e);
+                if (status.jobFailure() != null && !hasComponents) {
+                    throw new CommandFailure(
+                            "All records are safe, but the job must be fixed. " + status.jobFailure(), e);
                 }
                 tally.say("All links are safe. Waiting for window " + number + ": " + status.blockedBy());
             }

@@ -12,7 +12,6 @@ import dev.windlass.server.CommandFailure;
 import dev.windlass.server.jobs.InputColumns;
 import java.io.StringWriter;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +25,6 @@ public final class RecordUpload implements AutoCloseable {
     private static final int BATCH_BYTES = 1 << 20;
 
     private static final int MAX_WINDOWS = 1_024;
-
-    /** How the status starts when the job's own code has failed, which another attempt will not cure. */
-    private static final String JOB_FAILED = "The job has failed, and will be tried again. Window ";
 
     private final WindlassClient client;
     private final InputColumns input;
@@ -51,13 +47,6 @@ public final class RecordUpload implements AutoCloseable {
         this.onRejection = onRejection;
         this.pipeline = new Pipeline(client, cluster);
         this.batch = new Rows(input.width());
-    }
-
-    /** Returns where and why the job's own code has failed, if it has. */
-    public static Optional<String> failureOfJob(Status status) {
-        return Optional.of(String.valueOf(status.blockedBy()))
-                .filter(blocker -> blocker.startsWith(JOB_FAILED))
-                .map(blocker -> "Window " + blocker.substring(JOB_FAILED.length()));
     }
 
     /** Takes the next window that has records. */

@@ -77,9 +77,10 @@ final class OnCluster implements Runner {
     }
 
     private void requireNoFailure() {
-        RecordUpload.failureOfJob(client.status()).ifPresent(failure -> {
+        String failure = client.status().jobFailure();
+        if (failure != null) {
             throw new CommandFailure(failure);
-        });
+        }
         if (!cluster.hasMajority()) {
             throw new CommandFailure("Too many of the nodes have ended");
         }

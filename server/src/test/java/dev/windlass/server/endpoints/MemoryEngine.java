@@ -149,7 +149,8 @@ final class MemoryEngine implements Engine {
                 0,
                 "the watermark",
                 ClusterStatus.Reserves.UNKNOWN,
-                List.of(self));
+                List.of(self),
+                "");
     }
 
     private Logged log(Submission submission) {

@@ -79,6 +79,8 @@ class FailingJobTest {
             assertThat(s.clients.reader().latest(node)).contains(BAD_WINDOW - 1);
             assertThat(s.clients.reader().status(node).orElseThrow().blockedBy())
                     .contains(statusWords);
+            assertThat(s.clients.reader().status(node).orElseThrow().jobFailure())
+                    .contains(statusWords);
         }
         s.clients.readWhole(BAD_WINDOW - 1);
     }
