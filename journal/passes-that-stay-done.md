@@ -20,6 +20,10 @@ Old and new ran side by side. They compare, and are not for the manual.
 The control record has only the count of passes and their sums. A partition that took input and changed nothing now writes a
 record too. Such a record must count as being about its window, or an image of the window before would skip it.
 
+At first each pass was stored at once. But the coordinator does one thing at a time, so a pass that ended near the close put a write
+before the commit. From 400 ms before a close, passes now wait for the next write, which a lease's renewal brings within 400 ms. A new
+plan is such a write, so only the coordinator's own failure can lose them.
+
 A place can be inside a request, because one request of 16 MiB is larger than a whole pass on a small heap.
 
 ## Input that is not in memory

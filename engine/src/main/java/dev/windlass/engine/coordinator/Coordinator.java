@@ -23,6 +23,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One term of one coordinator. A single fiber compares the reports with the control record, stores what follows from
@@ -59,6 +60,10 @@ final class Coordinator {
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
     private final long soleFrom;
     private Committer committer;
+
+    /** Passes that have finished near a close. They go with the next write, so that they do not hold up the commit. */
+    private @Nullable Passes unstoredPasses;
+
     private boolean hasNews;
     private long decisions;
     private long wroteAt;
@@ -250,7 +255,8 @@ final class Coordinator {
     private void decide() {
         Control stored = cell.value();
         Batch running = committer.batch();
-        Control next = stored;
+        Control next = unstoredPasses == null ? stored : stored.withPasses(unstoredPasses);
+        unstoredPasses = null;
         while (!proposals.isEmpty()) {
             next = proposals.remove().apply(next);
         }
@@ -271,13 +277,20 @@ final class Coordinator {
         if (committer.batch() != null && !committer.batch().equals(running)) {
             herald.announce();
         }
-        if (!next.equals(stored)) {
+        if (!next.equals(stored) && !canWait(stored, next)) {
             write(next);
             herald.announce();
             noteWritten(stored, next);
         } else if (fibers.now() - wroteAt >= RENEW_MILLIS) {
-            write(withTidyHistory(stored));
+            write(withTidyHistory(next));
+        } else if (!next.equals(stored)) {
+            unstoredPasses = next.passes();
         }
+    }
+
+    private boolean canWait(Control stored, Control next) {
+        boolean closing = next.published() + 1 < next.watermark().firstOpen() || millisUntilDue() < RENEW_MILLIS;
+        return closing && stored.cut() == null && next.equals(stored.withPasses(next.passes()));
     }
 
     private Control withCommits(Control control) {

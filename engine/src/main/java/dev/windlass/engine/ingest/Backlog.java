@@ -135,7 +135,7 @@ public final class Backlog {
         Iterator<Map.Entry<Long, WindowInput>> all = windows.entrySet().iterator();
         for (int seen = 0; seen < Batch.MAX_WINDOWS && all.hasNext(); seen++) {
             Map.Entry<Long, WindowInput> window = all.next();
-            if (window.getValue().released > 0 || window.getValue().bytes - WINDOW_OVERHEAD_BYTES > limitBytes) {
+            if (window.getValue().released > 0 || window.getValue().rowBytes() > limitBytes) {
                 return window.getKey();
             }
         }
@@ -243,5 +243,10 @@ public final class Backlog {
         long released;
         long countedBefore;
         long bytes;
+
+        /** Returns the bytes that count against the size of a pass. */
+        long rowBytes() {
+            return bytes - WINDOW_OVERHEAD_BYTES - (long) entries.size() * PART_OVERHEAD_BYTES;
+        }
     }
 }

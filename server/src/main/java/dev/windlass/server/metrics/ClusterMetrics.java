@@ -43,7 +43,8 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
                 Unit.millisToSeconds(settings.window().toMillis()));
         if (status.coordinator() != null) {
             gauges.add("coordinator", "The id of the coordinating node.", status.coordinator());
-            gauges.add("backlog_bytes", "Accepted input that is not published yet.", (double) status.backlogBytes());
+            gauges.add("backlog_bytes", "Memory for accepted input that no loop has finished with.", (double)
+                    status.backlogBytes());
             addNodes(status, gauges);
             addReserves(status.reserves(), gauges);
         }

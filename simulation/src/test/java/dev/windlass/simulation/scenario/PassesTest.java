@@ -202,6 +202,36 @@ class PassesTest {
         assertThat(run.recordsRun()).isEqualTo(1_030);
     }
 
+    /** The window is too far ahead for early passes, so all twenty come after its close. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void passesAtTheCloseWaitForNoWriteAndStillOutlastAWorker(boolean killsWorker) {
+        Run run = new Run(1);
+        Scenario s = run.s;
+        s.tuning = s.tuning.withPassBytes(51 * RECORD_BYTES);
+        int[] writes = {0};
+        s.run(() -> {
+            s.submit(1, 1_000);
+            NodeProcess worker = s.cluster.process((s.clients.status().coordinator() + 1) % s.nodes);
+            run.superstep = (place, _) -> {
+                if (killsWorker && place.pass() == 10) {
+                    worker.kill();
+                }
+            };
+            s.meter().set((operation, actor) -> {
+                boolean passing = !run.entries.isEmpty() && run.lastPass() > 0 && run.lastPass() < 10;
+                writes[0] += passing && operation == Operation.METADATA_WRITE ? 1 : 0;
+                return false;
+            });
+            s.clients.publish(1);
+            s.clients.verify(2);
+        });
+
+        assertThat(run.lastPass()).isGreaterThan(15);
+        assertThat(writes[0]).isLessThan(3);
+        assertThat(run.recordsRun()).isBetween(1_000L, 1_051L);
+    }
+
     @Test
     void aWindowThatHasUsedUpItsEarlyPassesPushesBackAndStillCloses() {
         Run run = new Run(1);
