@@ -158,6 +158,7 @@ class BudgetTest {
             ClusterStatus status = status();
             assertThat(status.epoch()).isEqualTo(epoch);
             assertThat(status.nodes()).allMatch(node -> node.state() == NodeState.UP);
+            assertThat(status.reserves().partitionsWithoutStandby()).isPositive();
             long ledgerBytes = 3 * s.cluster.site().ledgers().bytes();
             assertThat(ledgerBytes).isBetween(2 * DISK_BYTES, 4 * DISK_BYTES);
             s.clients.readWhole(status().published());

@@ -1,0 +1,102 @@
+package dev.windlass.engine.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.platform.Disk;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ForecastTest {
+    private static final long MIB = 1 << 20;
+    private static final int PARTITIONS = 40;
+    private static final List<Integer> FIVE = List.of(0, 1, 2, 3, 4);
+
+    @Test
+    void aNodeNeedsItsOwnPartitionsItsShareOfALostNodesAndWhatPendingInputMayBecome() {
+        Map<Integer, Usage> live = nodes(5, _ -> usage(0, 0, 0, 0));
+
+        assertThat(memoryNeed(layout(5, MIB), live, 0)).isEqualTo(10 * MIB);
+        assertThat(memoryNeed(layout(5, MIB), live, 4 * MIB)).isEqualTo(16 * MIB);
+    }
+
+    @Test
+    void aNodeThatIsDownCallsForNoFurtherReserve() {
+        assertThat(memoryNeed(layout(4, MIB), nodes(4, _ -> usage(0, 0, 0, 0)), 0))
+                .isEqualTo(10 * MIB);
+    }
+
+    @Test
+    void theLargestPartitionsAreTheOnesThatMayCome() {
+        List<Footprint> skewed = IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> new Footprint(partition, partition == 0 ? 20 * MIB : MIB, 0))
+                .toList();
+        Map<Integer, Usage> others = nodes(5, _ -> usage(0, 0, 0, 0));
+        others.remove(0);
+
+        assertThat(memoryNeed(new Layout(skewed, owners(5), FIVE), others, 0)).isEqualTo(29 * MIB);
+    }
+
+    @Test
+    void disksAreFullOnceTheOthersCouldNotTakeALostNodesCopies() {
+        assertThat(diskInput(node -> usage(node, 350, 650, 0))).isPositive();
+        assertThat(diskInput(node -> usage(node, 280, 720, 0))).isZero();
+    }
+
+    @Test
+    void cachesCountAsRoom() {
+        assertThat(diskInput(node -> usage(node, 100, 500, 400)))
+                .isEqualTo(diskInput(node -> usage(node, 500, 500, 0)));
+    }
+
+    @Test
+    void writesNeedThreeDisksWithRoom() {
+        assertThat(diskInput(node -> usage(node, node < 2 ? 0 : 1_000, 10, 0))).isPositive();
+        assertThat(diskInput(node -> usage(node, node < 3 ? 0 : 1_000_000, 10, 0)))
+                .isZero();
+    }
+
+    @Test
+    void nodesOnOneDiskShareItsRoom() {
+        assertThat(diskInput(_ -> usage(7, 2_500, 500, 0))).isEqualTo(diskInput(node -> usage(node, 500, 500, 0)));
+    }
+
+    private static long memoryNeed(Layout layout, Map<Integer, Usage> live, long pendingBytes) {
+        return MemoryForecast.of(layout, live, pendingBytes)
+                .orElseThrow()
+                .room()
+                .neededBytes();
+    }
+
+    private static long diskInput(IntFunction<Usage> usage) {
+        return DiskForecast.of(layout(5, 0), nodes(5, usage), true, 0).inputBytes();
+    }
+
+    /** The cluster has five nodes, of which the first few own the partitions. */
+    private static Layout layout(int ownerCount, long partitionBytes) {
+        List<Footprint> footprints = IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> new Footprint(partition, partitionBytes, 0))
+                .toList();
+        return new Layout(footprints, owners(ownerCount), FIVE);
+    }
+
+    private static int[] owners(int count) {
+        return IntStream.range(0, PARTITIONS)
+                .map(partition -> partition % count)
+                .toArray();
+    }
+
+    private static Map<Integer, Usage> nodes(int count, IntFunction<Usage> usage) {
+        Map<Integer, Usage> live = new TreeMap<>();
+        IntStream.range(0, count).forEach(node -> live.put(node, usage.apply(node)));
+        return live;
+    }
+
+    private static Usage usage(long device, long freeMib, long ledgerMib, long cacheMib) {
+        return new Usage(
+                100 * MIB, List.of(), new Disk.Space(device, freeMib * MIB, ledgerMib * MIB), cacheMib * MIB, 0, 0, 0);
+    }
+}
