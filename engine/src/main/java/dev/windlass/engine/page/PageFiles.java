@@ -26,6 +26,11 @@ final class PageFiles implements AutoCloseable {
         fileOf(page).write(offsetOf(page), contents);
     }
 
+    /** Unlike a read through a mapping, this throws if the disk fails or the file is cut short. */
+    void read(long page, MemorySegment target) {
+        fileOf(page).read(offsetOf(page), target);
+    }
+
     /** Returns a page as its file has it, unchecked. The system keeps it in memory only while there is room. */
     MemorySegment map(long page) {
         return fileOf(page).map((long) PAGES_PER_FILE * pageBytes).asSlice(offsetOf(page), pageBytes);

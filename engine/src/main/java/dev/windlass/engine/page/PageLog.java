@@ -7,7 +7,9 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Folder;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Bytes that are added at one end, dropped at the other, and seldom read. One thread at a time uses it.
  *
  * <p>A full page does not change, so it can be {@linkplain #spill spilled} to a file once and for all. An image then needs
- * only its checksum, which is compared when the page is first read. So reopening a log reads none of it, however long it is.
+ * only its checksum, which is compared before the page is read. So reopening a log reads none of it, however long it is.
  */
 public final class PageLog implements AutoCloseable {
     private final PagePool pool;
@@ -26,6 +28,9 @@ public final class PageLog implements AutoCloseable {
 
     /** Those before {@link #firstInMemory} are spilled. */
     private final List<Page> pages = new ArrayList<>();
+
+    /** The spilled pages that have been checked since {@link #forgetChecks}. */
+    private final Deque<Long> checked = new ArrayDeque<>();
 
     private long firstPage;
     private long firstInMemory;
@@ -141,6 +146,16 @@ public final class PageLog implements AutoCloseable {
         return true;
     }
 
+    /** Has each spilled page checked again when it is next read, since the system may by then fetch it from the disk anew. */
+    public void forgetChecks() {
+        while (!checked.isEmpty()) {
+            long number = checked.remove();
+            if (firstPage <= number && number < firstInMemory) {
+                page(number).memory = null;
+            }
+        }
+    }
+
     /** Describes the log up to an offset for an image, and adds the page in which that is. It spills all before. */
     public Outline save(long upTo, ImageFile.Draft image) {
         long last = upTo >>> pageShift;
@@ -188,13 +203,17 @@ public final class PageLog implements AutoCloseable {
 
     private MemorySegment mapChecked(long number, int checksum) {
         String problem = "has the wrong checksum";
+        MemorySegment buffer = pool.take();
         try {
-            MemorySegment mapped = files.map(number);
-            if (Checksums.of(mapped) == checksum) {
-                return mapped;
+            files.read(number, buffer);
+            if (Checksums.of(buffer) == checksum) {
+                checked.add(number);
+                return files.map(number);
             }
         } catch (UncheckedIOException e) {
             problem = "cannot be read: " + e.getMessage();
+        } finally {
+            pool.give(buffer);
         }
         onDamage.run();
         throw EngineException.unavailable("A page in a local file " + problem);

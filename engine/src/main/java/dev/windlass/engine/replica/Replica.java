@@ -122,7 +122,10 @@ public final class Replica {
     void followInMemory(JournalView journal, long published) {
         MemoryCopy copy = load(journal);
         extendingTail = isOnDisk(journal) && hasRoomInTail();
-        journal.read(after(extendingTail ? disk.end() : copy.end()), records -> {
+        // Either copy may be the one that is behind, and each skips what it has.
+        boolean diskIsBehind =
+                extendingTail && disk.end().position() < copy.end().position();
+        journal.read(after(diskIsBehind ? disk.end() : copy.end()), records -> {
             fibers.compute(1, () -> records.forEach(record -> follow(copy, record)));
             return true;
         });
@@ -145,8 +148,9 @@ public final class Replica {
         return hasRoomOnDisk()
                 && isOnDisk(journal)
                 && journal.read(after(disk.end()), records -> {
-                    fibers.compute(1, () -> onDisk(() -> records.forEach(disk::append)));
-                    return hasRoomOnDisk() && (wasLong || disk.tailBytes() <= disk.tailLimit());
+                    // The tail cannot tell that a record is missing, so none may follow one that was refused.
+                    boolean written = fibers.compute(() -> onDisk(() -> records.forEach(disk::append)));
+                    return written && hasRoomOnDisk() && (wasLong || disk.tailBytes() <= disk.tailLimit());
                 });
     }
 
@@ -157,6 +161,7 @@ public final class Replica {
         copy.extents().expireThrough(horizon);
         fibers.compute(1, () -> {
             onDisk(() -> copy.state().forgetBefore(horizon));
+            copy.state().forgetChecks();
             spill(copy);
             copy.measure();
             spilledBytes = copy.state().spilledBytes();

@@ -200,6 +200,11 @@ public final class CarriedState implements AutoCloseable {
         tables.values().forEach(table -> table.index.makeRoom(share));
     }
 
+    /** Has each spilled page checked again when it is next read. */
+    public synchronized void forgetChecks() {
+        logs.forEach(PageLog::forgetChecks);
+    }
+
     /** Returns about how many bytes the newest version holds, without its indexes and its history. */
     public synchronized long contentBytes() {
         return parts.stream().mapToLong(Part::contentBytes).sum();

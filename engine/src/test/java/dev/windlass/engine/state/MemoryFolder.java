@@ -1,18 +1,21 @@
 package dev.windlass.engine.state;
 
 import dev.windlass.engine.platform.Folder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Files of a fixed capacity in the heap. */
-final class MemoryFolder implements Folder {
+public final class MemoryFolder implements Folder {
     private static final int FILE_BYTES = 1 << 18;
 
     private final Map<String, MemoryFile> files = new TreeMap<>();
+    private long writesUntilRefusal = -1;
 
-    private static final class MemoryFile implements File {
+    private final class MemoryFile implements File {
         final MemorySegment bytes = MemorySegment.ofArray(new byte[FILE_BYTES]);
         long size;
 
@@ -28,6 +31,9 @@ final class MemoryFolder implements Folder {
 
         @Override
         public void write(long position, MemorySegment source) {
+            if (writesUntilRefusal-- == 0) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+            }
             bytes.asSlice(position).copyFrom(source);
             size = Math.max(size, position + source.byteSize());
         }
@@ -42,6 +48,11 @@ final class MemoryFolder implements Folder {
 
         @Override
         public void close() {}
+    }
+
+    /** Refuses one write, after that many more. */
+    public void refuseWriteAfter(int writes) {
+        writesUntilRefusal = writes;
     }
 
     /** Returns what another process would find. */

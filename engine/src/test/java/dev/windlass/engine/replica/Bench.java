@@ -1,0 +1,164 @@
+package dev.windlass.engine.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Schema;
+import dev.windlass.api.TableSpec;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Tuning;
+import dev.windlass.engine.log.JournalView;
+import dev.windlass.engine.log.Outlines;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Disk;
+import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.platform.Platform;
+import dev.windlass.engine.platform.Scheduler;
+import dev.windlass.engine.platform.ThreadScheduler;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.MemoryFolder;
+import dev.windlass.engine.state.Version;
+import dev.windlass.engine.state.WindowChanges;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** One replica on real threads, with a journal of one ledger that a test writes. Each record adds one key to a table. */
+final class Bench implements Ledgers.Reader {
+    private static final TableSpec TABLE = new TableSpec("table", 2);
+    private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(TABLE));
+    private static final byte LAST_PIECE = 1;
+
+    final PagePool pool = new PagePool(128, Long.MAX_VALUE, Arena.ofAuto());
+    final MemoryFolder folder = new MemoryFolder();
+    boolean ledgerFails;
+    long millisPerLookAtTheClock;
+
+    private final List<byte[]> entries = new ArrayList<>();
+    private final NodeContext node;
+    private Replica replica;
+    private long millis;
+
+    Bench() {
+        CompletableFuture<Ledgers.Reader> opened = completedFuture(this);
+        Platform platform = new Platform(
+                standIn(
+                        Scheduler.class,
+                        new ThreadScheduler(1),
+                        Map.of("monotonicMillis", () -> millis += millisPerLookAtTheClock)),
+                null,
+                standIn(Ledgers.class, null, Map.of("peek", () -> opened)),
+                null,
+                null,
+                pool,
+                standIn(
+                        Disk.class,
+                        null,
+                        Map.of("folderOf", () -> folder, "space", () -> new Disk.Space(0, 1 << 30, 0))),
+                () -> Lineup.of(1));
+        EngineSettings settings = EngineSettings.of(1, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
+        node = NodeContext.create(0, settings, Tuning.defaults(), JOB, platform);
+        replica = new Replica(node, 0);
+    }
+
+    static List<Long> keysOf(CarriedState state, long window) {
+        return state.read(
+                window,
+                view -> IntStream.range(0, view.table(TABLE).size())
+                        .mapToObj(slot -> view.table(TABLE).get(slot, 0))
+                        .toList());
+    }
+
+    void use(Consumer<Replica> action) {
+        call(used -> {
+            action.accept(used);
+            return true;
+        });
+    }
+
+    <T> T call(Function<Replica, T> action) {
+        return node.fibers().enter(() -> action.apply(replica));
+    }
+
+    /** Keeps nothing but the files. */
+    void restart() {
+        use(Replica::unloadAndWait);
+        replica = new Replica(node, 0);
+    }
+
+    JournalView journal() {
+        return new JournalView(node.storage(), Outlines.ofOneLedger(entries.size()));
+    }
+
+    void startAnotherHistory() {
+        entries.clear();
+    }
+
+    /** Each window adds its own number. */
+    void writeWindows(long from, long to) {
+        LongStream.range(from, to).forEach(window -> write(window, window));
+    }
+
+    void write(long window, long key) {
+        writePass(window, 0, key);
+    }
+
+    void writePass(long window, int pass, long key) {
+        Rows added = new Rows(TABLE.width());
+        added.add(key);
+        var table = new WindowChanges.TableChanges(TABLE.name(), added, new Rows(TABLE.width()));
+        Version base = pass == 0 ? Version.endOf(window - 1) : Version.afterPass(window, pass - 1);
+        byte[] record = StateRecord.FORMAT.encode(
+                new StateRecord(base, pass, List.of(new WindowChanges(window, List.of(table), List.of())), null));
+        entries.add(ByteBuffer.allocate(1 + record.length)
+                .put(LAST_PIECE)
+                .put(record)
+                .array());
+    }
+
+    @Override
+    public long id() {
+        return 0;
+    }
+
+    @Override
+    public int size() {
+        return entries.size();
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> read(int from, int to) {
+        return ledgerFails
+                ? failedFuture(new IOException("No bookie answers"))
+                : completedFuture(List.copyOf(entries.subList(from, to)));
+    }
+
+    @Override
+    public void close() {}
+
+    /** Answers the named methods itself, and passes the others on. */
+    private static <T> T standIn(Class<T> type, T others, Map<String, Supplier<Object>> answers) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (_, method, arguments) -> answers.containsKey(method.getName())
+                        ? answers.get(method.getName()).get()
+                        : method.invoke(others, arguments)));
+    }
+}

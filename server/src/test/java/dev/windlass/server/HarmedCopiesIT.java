@@ -1,0 +1,139 @@
+package dev.windlass.server;
+
+import static dev.windlass.server.support.Caller.BINARY;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.RunningCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whatever happens to the files under {@code copies/} while the nodes are down, every kept window stays exact. */
+class HarmedCopiesIT {
+    private static final int NODES = 3;
+    private static final int ACCOUNTS = 150_000;
+    private static final int LINKS_PER_WINDOW = 25_000;
+    private static final long WINDOW_MILLIS = 60_000;
+
+    private enum Harm {
+        FLIPPED,
+        TORN,
+        STALE,
+        MISSING
+    }
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<Integer, Integer> parents = new HashMap<>();
+    private final List<Map<Integer, Integer>> labelsByWindow = new ArrayList<>();
+
+    @Test
+    void everyKeptWindowIsExactAfterEachKindOfHarm(@TempDir Path directory) throws IOException {
+        RunningCluster stopped;
+        try (RunningCluster cluster =
+                RunningCluster.create(directory, NODES, "--clock", "manual", "--partitions", "3")) {
+            publishWindow(cluster);
+            publishWindow(cluster);
+            RunningCluster.await("a tail and spilled pages", () -> has(directory, "tail.") && has(directory, "part-"));
+            stopped = cluster;
+        }
+        Map<Path, byte[]> earlier = new HashMap<>();
+        for (Path file : copies(directory)) {
+            earlier.put(file, Files.readAllBytes(file));
+        }
+        for (Harm harm : Harm.values()) {
+            assertThat(copies(directory)).isNotEmpty();
+            for (Path file : copies(directory)) {
+                harm(file, harm, earlier);
+            }
+            try (RunningCluster cluster = stopped.resume()) {
+                publishWindow(cluster);
+                for (int window = 0; window < labelsByWindow.size(); window++) {
+                    assertThat(labels(cluster, window).equals(labelsByWindow.get(window)))
+                            .as("window %d is exact with %s files", window, harm)
+                            .isTrue();
+                }
+                RunningCluster.await("new tails", () -> has(directory, "tail."));
+            }
+        }
+    }
+
+    private void harm(Path file, Harm harm, Map<Path, byte[]> earlier) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        // The end of a file of spilled pages is a hole.
+        int used = bytes.length;
+        while (used > 0 && bytes[used - 1] == 0) {
+            used--;
+        }
+        if (harm == Harm.MISSING || used == 0) {
+            Files.delete(file);
+        } else if (harm == Harm.STALE) {
+            Files.write(file, earlier.getOrDefault(file, bytes));
+        } else if (harm == Harm.TORN) {
+            Files.write(file, Arrays.copyOf(bytes, random.nextInt(used)));
+        } else {
+            bytes[random.nextInt(used)] ^= 1;
+            Files.write(file, Arrays.copyOf(bytes, used));
+        }
+    }
+
+    private void publishWindow(RunningCluster cluster) {
+        int window = labelsByWindow.size();
+        long[] triples = new long[3 * LINKS_PER_WINDOW];
+        for (int at = 0; at < triples.length; at += 3) {
+            // Ids of one length are in the same order as numbers and as texts.
+            int from = ACCOUNTS + random.nextInt(ACCOUNTS);
+            int to = ACCOUNTS + random.nextInt(ACCOUNTS);
+            triples[at] = from;
+            triples[at + 1] = to;
+            triples[at + 2] = window * WINDOW_MILLIS;
+            parents.put(Math.max(root(from), root(to)), Math.min(root(from), root(to)));
+        }
+        cluster.ask(0, node -> node.links("batch-" + window, BINARY, Caller.binary(triples)))
+                .text();
+        cluster.publish(window);
+        labelsByWindow.add(List.copyOf(parents.keySet()).stream().collect(toMap(account -> account, this::root)));
+    }
+
+    private int root(int account) {
+        int root = account;
+        while (parents.computeIfAbsent(root, self -> self) != root) {
+            root = parents.get(root);
+        }
+        parents.put(account, root);
+        return root;
+    }
+
+    private static Map<Integer, Integer> labels(RunningCluster cluster, int window) {
+        return cluster.get(window % NODES, "/v1/labels?window=" + window).rowsUnder("account,label").stream()
+                .map(row -> row.split(",", 2))
+                .collect(toMap(row -> Integer.valueOf(row[0]), row -> Integer.valueOf(row[1])));
+    }
+
+    private static boolean has(Path directory, String prefix) {
+        return copies(directory).stream()
+                .anyMatch(file -> file.getFileName().toString().startsWith(prefix));
+    }
+
+    /** Uses {@link File}, to which a folder that has just gone is empty. */
+    private static List<Path> copies(Path directory) {
+        File[] children = directory.toFile().listFiles();
+        if (children == null) {
+            return directory.toString().contains("/copies/") ? List.of(directory) : List.of();
+        }
+        return Arrays.stream(children)
+                .sorted()
+                .flatMap(child -> copies(child.toPath()).stream())
+                .toList();
+    }
+}
