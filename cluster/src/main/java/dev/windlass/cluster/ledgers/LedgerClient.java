@@ -56,6 +56,7 @@ final class LedgerClient implements AutoCloseable {
             throw new IOException("Cannot start the ledger client", e);
         }
         bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
+        SurplusAnswers.freeIn(bookKeeper);
         poolsByBookie = poolsOf(bookies);
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         stallWatch = new StallWatch(peers, this::probe, this::disconnect);

@@ -1,0 +1,49 @@
+package dev.windlass.cluster.ledgers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.platform.Ledgers;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SurplusAnswersTest {
+    private static final int ENTRIES = 60;
+    private static final byte[] ENTRY = new byte[512 << 10];
+
+    /** The reads go to the paused bookie first, which answers them after another has. */
+    @Test
+    void lateAnswersToReadsHoldNoMemory(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 4)) {
+            cluster.spawn(1);
+            cluster.start(0, 2, 3);
+            cluster.node(0).avoid(Set.of(3));
+            Ledgers.Writer written = cluster.node(0).create(Samples.OWNER).join();
+            IntStream.range(0, ENTRIES).forEach(_ -> written.append(ENTRY).join());
+            assertThat(cluster.holders(written.id())).containsExactlyInAnyOrder(0, 1, 2);
+            cluster.node(3).avoid(Set.of(0, 2));
+            Ledgers.Reader ledger = cluster.node(3).peek(written.id(), ENTRIES).join();
+            ledger.read(0, 1).join();
+            long before = PooledByteBufAllocator.DEFAULT.pinnedDirectMemory();
+
+            cluster.pause(1);
+            List<CompletableFuture<List<byte[]>>> reads = IntStream.range(0, ENTRIES)
+                    .mapToObj(entry -> ledger.read(entry, entry + 1))
+                    .toList();
+            reads.forEach(read -> assertThat(read.join()).containsExactly(ENTRY));
+            cluster.resume(1);
+            // Only that bookie is left, and it answers in order.
+            cluster.stop(0, 2);
+            ledger.read(0, 1).join();
+
+            TestCluster.await(
+                    "the answers are freed",
+                    () -> PooledByteBufAllocator.DEFAULT.pinnedDirectMemory() - before < ENTRIES / 2 * ENTRY.length);
+        }
+    }
+}
