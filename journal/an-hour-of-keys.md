@@ -65,3 +65,25 @@ without tokens has no names for senders, and behind a load balancer no addresses
 
 The rate alone does not bound memory. A key also stays while its window is unpublished, which may be days, and survivors inherit
 filters. So a filter for which there is no room is left in its ledger, and that run costs a read for each new key.
+
+## On a local cluster
+
+Five nodes with `--memory 1g` and two cores each, on a machine with a load average of 40 to 110. Each request had one link and a
+key of 128 bytes. No run lasted an hour.
+
+| Run | Result |
+|---|---|
+| 3.06 million keys in 180 s, at 11,000 to 23,500 a second as the machine allowed, with a node killed | no 429 and no late link; 550 MB resident in each node |
+| 1.80 million keys in 120 s, with a node killed | 300,828 repeats after their windows had closed, a tenth with another body, were all answered rightly |
+| The new owners in those two runs | restored a partition's input in 83 to 286 ms, and read the filters of 22,000 to 64,000 keys in 23 to 246 ms |
+| One node of `400m`, offered 3,000 a second | took them for 25 s, and then 859 a second against its limit of 862 |
+| 150,000 keys taken by release 0.2.0 | all kept their verdicts after the upgrade |
+
+The restore no longer grows with the keys, but it is above tens of milliseconds at this rate. It is the journal's last 1,000 or so
+records, each an entry of its own. Putting several records in an entry is the next step.
+
+**What I had not foreseen.** The first run's repeats began as the lost node's copies were being repaired, and all four nodes ran out
+of direct memory. Repeats alone did not do that. Busy bookies made reads slow, slow reads went to a second bookie, and
+BookKeeper's client never frees the answer that loses: its decoder takes one reference too many. Keys made reads frequent enough
+to show it. `SurplusAnswers` frees them, and the second run above, with the same overlap, ran out of nothing. An answer that comes
+after the read's time-out of 5 s still leaks.

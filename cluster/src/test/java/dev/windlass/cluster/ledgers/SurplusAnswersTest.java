@@ -43,7 +43,8 @@ class SurplusAnswersTest {
 
             TestCluster.await(
                     "the answers are freed",
-                    () -> PooledByteBufAllocator.DEFAULT.pinnedDirectMemory() - before < ENTRIES / 2 * ENTRY.length);
+                    () -> PooledByteBufAllocator.DEFAULT.pinnedDirectMemory() - before
+                            < (long) ENTRY.length * ENTRIES / 2);
         }
     }
 }
