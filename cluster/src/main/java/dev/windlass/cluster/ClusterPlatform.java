@@ -18,6 +18,7 @@ import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.platform.ThreadScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.slf4j.Logger;
@@ -46,6 +47,9 @@ public final class ClusterPlatform implements AutoCloseable {
             if (Files.exists(BookKeeperLedgers.directoryOf(config))) {
                 known.noteServed();
             }
+            Path copies = config.dataDir().resolve("copies");
+            PagePool pages = new PagePool(PagePool.DEFAULT_PAGE_BYTES, pageBytes, HugePages.orPlain());
+            touchAhead(pages, LocalDisk.imageBytesUnder(copies) / 2);
             MappedScratch scratch = new MappedScratch(config.dataDir().resolve("scratch"));
             ZooKeeperMetadata metadata = own(new ZooKeeperMetadata(config));
             this.register = new NodeRegister(known, metadata.client());
@@ -58,9 +62,8 @@ public final class ClusterPlatform implements AutoCloseable {
             known.awaitListed();
             BookKeeperLedgers ledgers = own(BookKeeperLedgers.start(config));
             ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
-            PagePool pages = new PagePool(PagePool.DEFAULT_PAGE_BYTES, pageBytes, HugePages.orPlain());
             LocalDisk disk = new LocalDisk(
-                    config.dataDir().resolve("copies"),
+                    copies,
                     ledgers.clusterName(),
                     config.self().host(),
                     DiskSpace.of(config.dataDir())::spareBytes,
@@ -101,6 +104,15 @@ public final class ClusterPlatform implements AutoCloseable {
                 LOG.warn("Could not stop {} cleanly", part.getClass().getSimpleName(), e);
             }
         }
+    }
+
+    /** Uses the seconds in which a node waits for the voters. It will probably load half of its images, and follow the rest. */
+    private static void touchAhead(PagePool pages, long bytes) {
+        Thread.ofPlatform().name("touch-pages").daemon().start(() -> {
+            while (pages.reservedBytes() < Math.min(bytes, pages.capacityBytes())) {
+                pages.reserveMore();
+            }
+        });
     }
 
     private <T extends AutoCloseable> T own(T part) {

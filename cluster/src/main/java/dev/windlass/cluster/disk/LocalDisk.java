@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * The {@link Disk} of local copies: a directory for each partition, inside one that is named for the cluster.
@@ -50,6 +51,18 @@ public final class LocalDisk implements Disk {
         this.device = Hashing.murmur3_128()
                 .hashUnencodedChars(host + " " + Files.getAttribute(directory, "unix:dev"))
                 .asLong();
+    }
+
+    /** Returns the size of the images that an earlier process has left. */
+    public static long imageBytesUnder(Path root) throws IOException {
+        if (Files.notExists(root)) {
+            return 0;
+        }
+        try (Stream<Path> files = Files.walk(root)) {
+            return files.filter(file -> file.endsWith(IMAGE))
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
     }
 
     @Override

@@ -4,6 +4,9 @@ import java.util.Set;
 
 /** Where a node keeps its local copies of partitions. */
 public interface Disk {
+    /** The name of the file in a partition's folder that is loaded into memory. */
+    String IMAGE = "image";
+
     /** Returns the partitions that had any files when this process started. It does not block. */
     Set<Integer> partitionsAtStart();
 

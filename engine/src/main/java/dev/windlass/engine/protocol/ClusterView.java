@@ -121,8 +121,12 @@ public final class ClusterView {
         if (batch == null || !batch.early() || progress.clock() == ClockMode.MANUAL) {
             return batch != null;
         }
-        long dueAt = settings.startOf(batch.windows()[0] + 1) + settings.grace().toMillis();
-        return clusterTime() >= dueAt - settings.window().toMillis() / URGENT_SHARE_OF_WINDOW;
+        return isNearCloseOf(batch.windows()[0]);
+    }
+
+    /** Tells whether the next window is due by the wall clock, or will be soon. */
+    public boolean isNearClose() {
+        return progress.clock() == ClockMode.WALL && isNearCloseOf(progress.published() + 1);
     }
 
     public boolean isInContact() {
@@ -138,5 +142,10 @@ public final class ClusterView {
 
     public long clusterTime() {
         return fibers.now() + clusterTimeOffset;
+    }
+
+    private boolean isNearCloseOf(long window) {
+        long dueAt = settings.startOf(window + 1) + settings.grace().toMillis();
+        return clusterTime() >= dueAt - settings.window().toMillis() / URGENT_SHARE_OF_WINDOW;
     }
 }

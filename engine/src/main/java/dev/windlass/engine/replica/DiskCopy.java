@@ -1,5 +1,7 @@
 package dev.windlass.engine.replica;
 
+import static dev.windlass.engine.platform.Disk.IMAGE;
+
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.page.DamagedCopy;
 import dev.windlass.engine.page.ImageFile;
@@ -20,7 +22,6 @@ import java.util.function.Consumer;
  */
 final class DiskCopy {
     private static final StoredFormat<Description> DESCRIPTION = new StoredFormat<>("image", Description.class, 1);
-    private static final String IMAGE = "image";
     private static final String DRAFT = "image.draft";
 
     /** The tail that makes a new image worth writing, as a share of the last. Replaying it takes a few times as long as reading that. */

@@ -3,7 +3,6 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
-import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
@@ -31,7 +30,7 @@ public final class Replicas {
     private static final int USED_BYTES_PER_SPARE_BYTE = 16;
 
     private final NodeContext node;
-    private final Permits heavyWork;
+    private final Upkeep upkeep;
     private final Map<Integer, Replica> replicas = new TreeMap<>();
     private final Map<Integer, Standby> standbys = new TreeMap<>();
     private final Set<Integer> owned = new TreeSet<>();
@@ -39,14 +38,17 @@ public final class Replicas {
     /** The partitions of which this node has, or is making, a copy. */
     private final Set<Integer> held = new TreeSet<>();
 
-    /** {@code heavyWork} is held while a standby loads state or writes an image. */
-    public Replicas(NodeContext node, Permits heavyWork) {
+    public Replicas(NodeContext node) {
         this.node = node;
-        this.heavyWork = heavyWork;
+        this.upkeep = new Upkeep(node, () -> owned.stream().map(this::replicaOf).anyMatch(Replica::isRestoring));
         node.platform().disk().partitionsAtStart().stream()
                 .filter(partition -> partition < node.settings().partitions())
                 .forEach(held::add);
         node.fibers().spawn(this::keepPagesSpare);
+    }
+
+    public Upkeep upkeep() {
+        return upkeep;
     }
 
     /** Returns a partition's replica for its owner, as warm as its standby has kept it. */
@@ -111,7 +113,7 @@ public final class Replicas {
             held.add(partition);
             standbys.computeIfAbsent(
                             partition,
-                            _ -> new Standby(node, partition, replicaOf(partition), heavyWork, this::wantedPageBytes))
+                            _ -> new Standby(node, partition, replicaOf(partition), upkeep, this::wantedPageBytes))
                     .setTakingOver(loaded.contains(partition));
         }
         boolean keepsIdleCopies = new CacheRoom(node.platform().disk()).keepsStandbys();

@@ -3,7 +3,6 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.MemoryForecast;
-import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.log.JournalView;
@@ -31,7 +30,7 @@ final class Standby {
     private final NodeContext node;
     private final int partition;
     private final Replica replica;
-    private final Permits heavyWork;
+    private final Upkeep upkeep;
     private final PagePool pages;
     private final LongSupplier wantedPageBytes;
     private final CacheRoom room;
@@ -43,16 +42,15 @@ final class Standby {
     /**
      * Starts to follow.
      *
-     * @param heavyWork is held while loading state or writing an image
      * @param wantedPageBytes the pages that the node uses, and those that it is about to restore its own partitions into
      */
-    Standby(NodeContext node, int partition, Replica replica, Permits heavyWork, LongSupplier wantedPageBytes) {
+    Standby(NodeContext node, int partition, Replica replica, Upkeep upkeep, LongSupplier wantedPageBytes) {
         this.wantedPageBytes = wantedPageBytes;
         this.room = new CacheRoom(node.platform().disk());
         this.node = node;
         this.partition = partition;
         this.replica = replica;
-        this.heavyWork = heavyWork;
+        this.upkeep = upkeep;
         this.pages = node.platform().pages();
         this.scope = node.fibers().newScope();
         this.directed = new Signal(node.fibers());
@@ -116,7 +114,7 @@ final class Standby {
         }
         if (wantsImage(journal, published)
                 || belongsInMemory(journal) != replica.memory().isPresent()) {
-            heavyWork.hold(() -> rearrange(journal, published));
+            upkeep.offer(() -> rearrange(journal, published));
         }
     }
 

@@ -38,13 +38,12 @@ final class OwnedPartitions {
         this.node = node;
         this.changed = changed;
         this.admission = new Admission(node, this::inputLogs, new Outstanding(node, onChange));
-        Permits heavyWork = new Permits(node.fibers(), 1);
-        this.replicas = new Replicas(node, heavyWork);
+        this.replicas = new Replicas(node);
         this.shared = new Partition.Shared(
                 admission,
                 new Permits(node.fibers(), node.platform().scheduler().cores() + 1),
                 new Permits(node.fibers(), node.platform().scheduler().cores()),
-                heavyWork,
+                replicas.upkeep(),
                 onChange);
     }
 

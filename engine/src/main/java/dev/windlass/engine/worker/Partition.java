@@ -9,6 +9,7 @@ import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.replica.Replica;
+import dev.windlass.engine.replica.Upkeep;
 import dev.windlass.engine.state.Version;
 import java.util.Arrays;
 import java.util.Objects;
@@ -46,10 +47,9 @@ final class Partition {
      * What the partitions of one node share.
      *
      * @param restoring limits the states that are read at once, since each holds buffers outside the heap
-     * @param heavyWork lets one partition at a time write a checkpoint or an image
      * @param onChange told when what the node has to report may have changed
      */
-    record Shared(Admission admission, Permits restoring, Permits preparing, Permits heavyWork, Runnable onChange) {}
+    record Shared(Admission admission, Permits restoring, Permits preparing, Upkeep upkeep, Runnable onChange) {}
 
     Partition(NodeContext node, Shared shared, Plan plan, int number, Replica replica) {
         this.node = node;
@@ -119,7 +119,7 @@ final class Partition {
         log.keepVerdictsIn(scope);
         scope.spawn(() -> preparer().run(shared.preparing()));
         try (log) {
-            keepTidy(() -> shared.heavyWork().hold(log::tidy));
+            keepTidy(() -> shared.upkeep().run(log::tidy));
         }
     }
 
@@ -128,7 +128,7 @@ final class Partition {
             StateLog log = state.restore(
                     journal -> shared.restoring().call(() -> StateLog.restore(node, journal, replica, base)));
             var _ = log.state().damage().thenRun(() -> node.fibers().runInTurn(shared.onChange()));
-            keepTidy(() -> log.tidy(shared.heavyWork()));
+            keepTidy(() -> log.tidy(shared.upkeep()));
         } finally {
             replica.unload();
         }

@@ -1,6 +1,5 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
@@ -15,6 +14,7 @@ import dev.windlass.engine.replica.MemoryCopy;
 import dev.windlass.engine.replica.PassMarks;
 import dev.windlass.engine.replica.Replica;
 import dev.windlass.engine.replica.StateRecord;
+import dev.windlass.engine.replica.Upkeep;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
@@ -137,16 +137,16 @@ final class StateLog {
 
     /**
      * Forgets the windows that are no longer kept. Writes a checkpoint if that frees enough, and an image if that shortens a
-     * restore enough, each while holding {@code heavyWork}.
+     * restore enough.
      */
-    void tidy(Permits heavyWork) {
+    void tidy(Upkeep upkeep) {
         long published = node.view().progress().published();
         replica.settle(published);
         if (copy.isWorthCompacting(node.tuning().segmentBytes())) {
-            heavyWork.hold(this::writeCheckpoint);
+            upkeep.offer(this::writeCheckpoint);
         }
         if (replica.wantsImage(journal.view(), published)) {
-            heavyWork.hold(replica::writeImage);
+            upkeep.offer(replica::writeImage);
         }
         journal.detach(attachment -> attachment instanceof Attachment.Cut cut && cut.window() <= published);
         journal.collectGarbage();

@@ -1,0 +1,43 @@
+package dev.windlass.engine.replica;
+
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.protocol.NodeContext;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Lets one node's heavy background work, such as writing an image or a checkpoint, go on one piece at a time, and keeps it away
+ * from the moments at which a window or a read would wait for the cores.
+ */
+public final class Upkeep {
+    /** A cluster that is always behind still needs its upkeep. */
+    private static final long MAX_POSTPONED_MILLIS = 60_000;
+
+    private final NodeContext node;
+    private final BooleanSupplier restoring;
+    private final Permits oneAtATime;
+    private final Timeout postponed;
+
+    /** {@code restoring} tells whether this node has yet to load some partition that it owns. */
+    Upkeep(NodeContext node, BooleanSupplier restoring) {
+        this.node = node;
+        this.restoring = restoring;
+        this.oneAtATime = new Permits(node.fibers(), 1);
+        this.postponed = new Timeout(node.fibers()::now);
+    }
+
+    /** Does work once no other is under way. */
+    public void run(Runnable work) {
+        oneAtATime.hold(work);
+    }
+
+    /** Like {@link #run}, but leaves the work undone at a bad moment. The caller offers it again later. */
+    public void offer(Runnable work) {
+        run(() -> {
+            postponed.runWhile(restoring.getAsBoolean() || node.view().isNearClose());
+            if (!postponed.isWithin(MAX_POSTPONED_MILLIS)) {
+                work.run();
+            }
+        });
+    }
+}
