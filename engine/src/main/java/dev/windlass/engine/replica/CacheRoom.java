@@ -7,9 +7,9 @@ import dev.windlass.engine.platform.Disk;
  * standbys, and then the owners' images. The limits are shares of what the ledgers have and could have.
  */
 record CacheRoom(Disk disk) {
-    private static final double FREE_TO_WRITE = 0.3;
-    private static final double FREE_TO_KEEP_STANDBYS = 0.2;
-    private static final double FREE_TO_KEEP_IMAGES = 0.15;
+    private static final double FREE_TO_WRITE = 0.15;
+    private static final double FREE_TO_KEEP_STANDBYS = 0.1;
+    private static final double FREE_TO_KEEP_IMAGES = 0.07;
 
     boolean takes(long bytes) {
         return leaves(FREE_TO_WRITE, bytes);
