@@ -56,8 +56,9 @@ shares out the room that is left, as a limit on each process's count of admitted
 Input that has not run counts six times: a link of 24 bytes can make two accounts of 35, and as much history until that is
 spilled. Learning the factor was rejected, since a stream of repeats would teach it zero just before a burst of new accounts.
 The price is that room comes back when input has run. So a refusal starts a pass, and is called a shortage only if nothing is
-pending or it has lasted three seconds. The first design named the resource at every refusal, and would have called an empty
-cluster of 400 MB nodes full.
+pending, or no pass has ended for three seconds. The first design named the resource at every refusal, and would have called an empty
+cluster of 400 MB nodes full. A plain three seconds was wrong too: batches of 6 MB took eight to run in small passes, and meanwhile
+counted both as input and as state.
 
 Known gaps:
 

@@ -15,6 +15,7 @@ import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.state.Version;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -33,7 +34,7 @@ final class Budget {
     /** A review reads every node's report, so it is not made for each. */
     private static final long REVIEW_MILLIS = 100;
 
-    /** Input mostly needs less than is set aside for it. So a lack of room is a shortage only once that has had time to run. */
+    /** Input mostly needs less than is set aside for it. So a lack of room is a shortage only once that has stopped running. */
     private static final long SETTLE_MILLIS = 3_000;
 
     private static final long LOG_MILLIS = 60_000;
@@ -45,10 +46,12 @@ final class Budget {
     private final Footprints footprints;
     private final Timeout sinceReview;
     private final Timeout starved;
+    private final Timeout sinceProgress;
     private final Timeout sinceWarning;
     private final Timeout sinceRefusal;
     private final Map<Resource, Forecast> forecasts = new EnumMap<>(Resource.class);
     private final Map<Integer, Allowance> allowances = new HashMap<>();
+    private Version reached = Version.EMPTY;
     private @Nullable Room overload;
     private @Nullable Room shortage;
 
@@ -57,6 +60,7 @@ final class Budget {
         this.footprints = new Footprints(
                 node.fibers(), node.platform().metadata(), node.settings().partitions());
         this.sinceReview = new Timeout(node.fibers()::now);
+        this.sinceProgress = new Timeout(node.fibers()::now);
         this.starved = new Timeout(node.fibers()::now);
         this.sinceWarning = new Timeout(node.fibers()::now);
         this.sinceRefusal = new Timeout(node.fibers()::now);
@@ -66,7 +70,12 @@ final class Budget {
         return footprints;
     }
 
-    void review(Plan plan) {
+    void review(Control control) {
+        Plan plan = control.plan();
+        if (!control.base().equals(reached)) {
+            reached = control.base();
+            sinceProgress.restart();
+        }
         if (sinceReview.isWithin(REVIEW_MILLIS) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {
             return;
         }
@@ -91,7 +100,9 @@ final class Budget {
                 forecasts.values().stream().reduce(Forecast::orTighter).orElseThrow();
         starved.runWhile(
                 live.values().stream().anyMatch(usage -> tightest.inputBytes() < Math.max(1, usage.wantedBytes())));
-        shortage = starved.hasReached(pendingBytes == 0 ? 0 : SETTLE_MILLIS) ? tightest.room() : null;
+        boolean settled =
+                pendingBytes == 0 || (starved.hasReached(SETTLE_MILLIS) && !sinceProgress.isWithin(SETTLE_MILLIS));
+        shortage = starved.isRunning() && settled ? tightest.room() : null;
         shareOut(tightest, reports, plan);
         log();
     }

@@ -261,7 +261,7 @@ final class Coordinator {
             next = proposals.remove().apply(next);
         }
         next = wallCloser.advance(next);
-        budget.review(stored.plan());
+        budget.review(stored);
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
         }
