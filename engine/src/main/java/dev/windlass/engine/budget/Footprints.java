@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  */
 public final class Footprints {
     private static final String KEY = "footprints";
-    private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("partitions' sizes", Stored.class, 1);
+    private static final StoredFormat<Stored> FORMAT =
+            new StoredFormat<>("partitions' sizes", Stored.class, "PartitionSizes");
     private static final long STORE_MILLIS = 1_000;
 
     private final Fibers fibers;

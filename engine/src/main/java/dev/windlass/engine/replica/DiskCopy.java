@@ -21,7 +21,8 @@ import java.util.function.Consumer;
  * those that read {@link DamagedCopy}.
  */
 final class DiskCopy {
-    private static final StoredFormat<Description> DESCRIPTION = new StoredFormat<>("image", Description.class, 1);
+    private static final StoredFormat<Description> DESCRIPTION =
+            new StoredFormat<>("image", Description.class, "ImageDescription");
     private static final String DRAFT = "image.draft";
 
     /** The tail that makes a new image worth writing, as a share of the last. Replaying it takes a few times as long as reading that. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * is missing, cut short or damaged. It is never synced. For compute threads, one at a time.
  */
 final class Tail {
-    private static final StoredFormat<Link> FORMAT = new StoredFormat<>("tail of an image", Link.class, 1);
+    private static final StoredFormat<Link> FORMAT = new StoredFormat<>("tail of an image", Link.class, "TailLink");
     private static final String PREFIX = "tail.";
 
     /** The length and the checksum of a link. */

@@ -2,7 +2,7 @@ package dev.windlass.engine.wire;
 
 import dev.windlass.engine.platform.Network;
 
-/** A record that travels between nodes. It is known by its simple class name. */
+/** A record that travels between nodes. It needs a field in the schema's {@code Envelope}. */
 public interface Message {
     default Network.Lane lane() {
         return Network.Lane.CONTROL;

@@ -3,10 +3,9 @@ package dev.windlass.engine.wire;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Network;
+import dev.windlass.engine.schema.Encoding;
 import java.lang.reflect.ParameterizedType;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,10 +24,13 @@ public final class Rpc {
     /** A call that takes longer raises doubt about the link. */
     private static final long SLOW_MILLIS = 400;
 
+    /** A frame of this size takes a millisecond or more to write, which heartbeats should not wait for. */
+    private static final int LARGE_FRAME_BYTES = 4 << 20;
+
     private final int self;
     private final Fibers fibers;
     private final Network network;
-    private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+    private final Map<Class<?>, Route> routes = new ConcurrentHashMap<>();
     private final Map<Long, OpenCall> openCalls = new ConcurrentHashMap<>();
     private final Reachability reachability;
     private IntConsumer pulseWatcher = _ -> {};
@@ -44,6 +46,7 @@ public final class Rpc {
         this.network = network;
         this.nextCall = firstCall;
         this.reachability = new Reachability(fibers);
+        Envelope.expect(Envelope.Refusal.class);
         // Answered on the network's thread, so that no work on the fibers makes this process look dead.
         addRoute(new Route(
                 Reachability.Ping.class,
@@ -69,8 +72,7 @@ public final class Rpc {
     /** Starts receiving. All handlers must be in place. */
     public void listen() {
         network.watchCrashes(node -> fibers.spawn(() -> noteCrash(node)));
-        network.listen((sender, frame) ->
-                Envelope.decode(frame, this::bodyClass).ifPresent(envelope -> receive(sender, envelope)));
+        network.listen((sender, frame) -> receive(sender, Envelope.decode(frame)));
     }
 
     /** Handles each notice of a class, with its sender, on a fiber of its own. */
@@ -84,12 +86,12 @@ public final class Rpc {
 
     /** Answers each request of a class on a fiber of its own. An {@link EngineException} goes back to the caller. */
     public <R extends Record, Q extends Record & Request<R>> void serve(Class<Q> type, Function<Q, R> handler) {
-        serve(type, fibers::spawn, handler);
+        serve(type, /* mayWait= */ true, handler);
     }
 
     /** Like {@link #serve}, for a handler that never waits and so needs no fiber. */
     public <R extends Record, Q extends Record & Request<R>> void serveAtOnce(Class<Q> type, Function<Q, R> handler) {
-        serve(type, fibers::runInTurn, handler);
+        serve(type, /* mayWait= */ false, handler);
     }
 
     /** Like {@link #serve}, for large requests. The gate is asked on the network's thread, before one waits for a turn. */
@@ -105,7 +107,7 @@ public final class Rpc {
             }
             fibers.spawn(() -> {
                 try {
-                    answer(sender, envelope, () -> handler.apply(request));
+                    answer(sender, envelope, () -> handler.apply(request), /* mayWait= */ true);
                 } finally {
                     gate.leave(request);
                 }
@@ -114,17 +116,18 @@ public final class Rpc {
     }
 
     private <R extends Record, Q extends Record & Request<R>> void serve(
-            Class<Q> type, Consumer<Runnable> runner, Function<Q, R> handler) {
+            Class<Q> type, boolean mayWait, Function<Q, R> handler) {
         addRoute(new Route(
                 type,
                 answerClassOf(type),
-                runner,
-                (sender, envelope) -> answer(sender, envelope, () -> handler.apply(type.cast(envelope.body())))));
+                mayWait ? fibers::spawn : fibers::runInTurn,
+                (sender, envelope) ->
+                        answer(sender, envelope, () -> handler.apply(type.cast(envelope.body())), mayWait)));
     }
 
-    private void answer(int sender, Envelope request, Supplier<Record> handler) {
+    private void answer(int sender, Envelope request, Supplier<Record> handler, boolean mayWait) {
         try {
-            reply(sender, request, Envelope.Kind.ANSWER, handler.get());
+            reply(sender, request, handler.get(), mayWait);
         } catch (EngineException e) {
             refuse(sender, request, e);
         }
@@ -132,12 +135,12 @@ public final class Rpc {
 
     private void refuse(int sender, Envelope request, EngineException cause) {
         var refusal = new Envelope.Refusal(cause.reason(), String.valueOf(cause.getMessage()));
-        reply(sender, request, Envelope.Kind.REFUSAL, refusal);
+        reply(sender, request, refusal, /* mayWait= */ false);
     }
 
-    private void reply(int sender, Envelope request, Envelope.Kind kind, Record body) {
+    private void reply(int sender, Envelope request, Record body, boolean mayWait) {
         if (request.kind() == Envelope.Kind.REQUEST) {
-            send(sender, ((Message) request.body()).lane(), new Envelope(kind, request.type(), request.call(), body));
+            send(sender, ((Message) request.body()).lane(), request.answer(body), mayWait);
         }
     }
 
@@ -147,7 +150,7 @@ public final class Rpc {
 
     /** Sends a notice, or a request that is to get no answer. */
     public <N extends Record & Message> void tell(int node, N notice) {
-        send(node, notice.lane(), new Envelope(Envelope.Kind.NOTICE, Envelope.typeOf(notice.getClass()), 0, notice));
+        send(node, notice.lane(), new Envelope(Envelope.Kind.NOTICE, 0, notice), /* mayWait= */ false);
     }
 
     /**
@@ -163,10 +166,7 @@ public final class Rpc {
         CompletableFuture<Record> answer = new CompletableFuture<>();
         openCalls.put(call, new OpenCall(node, answer));
         try {
-            send(
-                    node,
-                    request.lane(),
-                    new Envelope(Envelope.Kind.REQUEST, Envelope.typeOf(request.getClass()), call, request));
+            send(node, request.lane(), new Envelope(Envelope.Kind.REQUEST, call, request), /* mayWait= */ true);
             while (!fibers.awaitDone(answer, POLL_MILLIS)) {
                 long waited = fibers.now() - start;
                 if (waited >= SLOW_MILLIS && node != self) {
@@ -215,46 +215,56 @@ public final class Rpc {
         return EngineException.unavailable("Node " + node + " did not answer node " + self);
     }
 
-    private void send(int node, Network.Lane lane, Envelope envelope) {
+    /** A caller that {@code mayWait} gives up its turn while a large frame is written. */
+    private void send(int node, Network.Lane lane, Envelope envelope, boolean mayWait) {
         if (node == self) {
             receive(self, envelope);
             return;
         }
-        byte[] frame = envelope.encode();
+        Encoding frame = envelope.measure();
         // The engine bounds all of its own messages, but only a job decides how large its answers are.
-        if (envelope.kind() == Envelope.Kind.ANSWER && frame.length > Network.MAX_FRAME_BYTES) {
-            throw EngineException.jobFailed("Node " + self + " has an answer of " + frame.length
+        if (envelope.kind() == Envelope.Kind.ANSWER && frame.size() > Network.MAX_FRAME_BYTES) {
+            throw EngineException.jobFailed("Node " + self + " has an answer of " + frame.size()
                     + " bytes, and the limit is " + (Network.MAX_FRAME_BYTES >> 20) + " MiB");
         }
-        network.send(node, lane, frame);
+        boolean aside = mayWait && frame.size() >= LARGE_FRAME_BYTES;
+        network.send(node, lane, aside ? fibers.compute(() -> frame.toBytes(0)) : frame.toBytes(0));
     }
 
+    /** What this release does not know is passed over, but a caller need not wait for its time-out. */
     private void receive(int sender, Envelope envelope) {
-        if (envelope.kind() == Envelope.Kind.NOTICE || envelope.kind() == Envelope.Kind.REQUEST) {
-            Route route = Objects.requireNonNull(routes.get(envelope.type()));
+        Route route = routes.get(envelope.body().getClass());
+        if (envelope.kind() == Envelope.Kind.ANSWER) {
+            endCall(envelope);
+        } else if (route != null) {
             route.runner().accept(() -> route.handler().accept(sender, envelope));
-            return;
+        } else if (envelope.kind() == Envelope.Kind.REQUEST) {
+            var refusal = new Envelope.Refusal(
+                    EngineException.Reason.UNAVAILABLE,
+                    "Node " + self + " runs a release that does not know this request");
+            send(sender, Network.Lane.CONTROL, envelope.answer(refusal), /* mayWait= */ false);
         }
+    }
+
+    private void endCall(Envelope envelope) {
         OpenCall open = openCalls.get(envelope.call());
         if (open != null
                 && envelope.body() instanceof Envelope.Refusal(EngineException.Reason reason, String message)) {
             open.answer().completeExceptionally(new EngineException(reason, message));
+        } else if (open != null && envelope.body() instanceof Envelope.Unknown) {
+            open.answer()
+                    .completeExceptionally(EngineException.unavailable(
+                            "Node " + self + " runs a release that cannot read the answer of node " + open.node()));
         } else if (open != null) {
             open.answer().complete(envelope.body());
         }
     }
 
-    private Optional<Class<?>> bodyClass(Envelope.Kind kind, int type) {
-        return Optional.ofNullable(routes.get(type)).map(route -> switch (kind) {
-            case NOTICE, REQUEST -> route.messageClass();
-            case ANSWER -> route.answerClass();
-            case REFUSAL -> Envelope.Refusal.class;
-        });
-    }
-
     private void addRoute(Route route) {
-        if (routes.putIfAbsent(Envelope.typeOf(route.messageClass()), route) != null) {
-            throw new IllegalStateException("Two handlers claim the type of " + route.messageClass());
+        Envelope.expect(route.messageClass());
+        Envelope.expect(route.answerClass());
+        if (routes.putIfAbsent(route.messageClass(), route) != null) {
+            throw new IllegalStateException("Two handlers claim " + route.messageClass());
         }
     }
 

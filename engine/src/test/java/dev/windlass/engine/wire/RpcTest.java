@@ -3,14 +3,23 @@ package dev.windlass.engine.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.ThreadScheduler;
+import dev.windlass.engine.protocol.CoordinatorCalls.ReleaseHold;
+import dev.windlass.engine.protocol.CoordinatorCalls.UseWallClock;
+import dev.windlass.engine.read.Ask;
+import dev.windlass.engine.read.PartitionRows;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,17 +29,16 @@ class RpcTest {
     private final End[] ends = {new End(0), new End(1)};
     private final CompletableFuture<Void> asked = new CompletableFuture<>();
 
-    record Question() implements Request<Request.Done> {}
-
-    record Bulky() implements Request<Request.Done> {}
-
     @BeforeEach
     void listen() {
         for (End end : ends) {
-            end.rpc.serve(Question.class, _ -> {
+            end.rpc.serve(UseWallClock.class, _ -> {
                 asked.complete(null);
                 return end.fibers.await(new CompletableFuture<Request.Done>());
             });
+            end.rpc.serve(
+                    Ask.class,
+                    ask -> new Ask.Answers(List.of(ask.requests().getFirst().rows())));
             end.rpc.listen();
         }
     }
@@ -54,7 +62,7 @@ class RpcTest {
     @Test
     void aCrashEndsACallThatWouldWaitForEver() {
         Supplier<Request.Done> answer =
-                ends[0].fibers.begin(() -> ends[0].rpc.call(1, new Question(), Fibers.FOREVER, () -> true));
+                ends[0].fibers.begin(() -> ends[0].rpc.call(1, new UseWallClock(), Fibers.FOREVER, () -> true));
         asked.join();
 
         ends[0].crashWatcher.accept(1);
@@ -67,9 +75,9 @@ class RpcTest {
         CompletableFuture<Void> holdsTurn = new CompletableFuture<>();
         CompletableFuture<Void> refused = new CompletableFuture<>();
         Semaphore room = new Semaphore(1);
-        Gate<Bulky> gate = new Gate<>() {
+        Gate<ReleaseHold> gate = new Gate<>() {
             @Override
-            public void enter(Bulky request) {
+            public void enter(ReleaseHold request) {
                 if (!room.tryAcquire()) {
                     throw EngineException.unavailable("No room");
                 }
@@ -77,18 +85,18 @@ class RpcTest {
             }
 
             @Override
-            public void leave(Bulky request) {
+            public void leave(ReleaseHold request) {
                 room.release();
             }
         };
-        ends[1].rpc.serveThrough(gate, Bulky.class, _ -> new Request.Done());
-        ends[0].rpc.serve(Bulky.class, _ -> new Request.Done());
+        ends[1].rpc.serveThrough(gate, ReleaseHold.class, _ -> new Request.Done());
+        ends[0].rpc.serve(ReleaseHold.class, _ -> new Request.Done());
         ends[1].fibers.spawn(() -> {
             holdsTurn.complete(null);
             refused.join();
         });
         holdsTurn.join();
-        Supplier<Request.Done> call = () -> ends[0].rpc.call(1, new Bulky(), 30_000, () -> true);
+        Supplier<Request.Done> call = () -> ends[0].rpc.call(1, new ReleaseHold("any"), 30_000, () -> true);
 
         Supplier<Request.Done> first = ends[0].fibers.begin(call);
         asked.join();
@@ -99,10 +107,62 @@ class RpcTest {
         room.acquireUninterruptibly();
     }
 
+    @Test
+    void aRequestFromALaterReleaseIsRefusedAtOnceAndItsNoticeIsPassedOver() {
+        // Each has an empty body with the number 2,000. The request is call 5.
+        ends[1].receiver.receive(0, HexFormat.of().parseHex("827d00"));
+        assertThat(ends[1].sent).isEmpty();
+
+        ends[1].receiver.receive(0, HexFormat.of().parseHex("0801" + "110500000000000000" + "827d00"));
+
+        assertThat(ends[1].sent)
+                .map(Envelope::decode)
+                .containsExactly(new Envelope(
+                        Envelope.Kind.ANSWER,
+                        5,
+                        new Envelope.Refusal(
+                                EngineException.Reason.UNAVAILABLE,
+                                "Node 1 runs a release that does not know this request")));
+    }
+
+    @Test
+    void anAnswerFromALaterReleaseEndsItsCall() {
+        Supplier<Request.Done> answer =
+                ends[0].fibers.begin(() -> ends[0].rpc.call(1, new UseWallClock(), Fibers.FOREVER, () -> true));
+        asked.join();
+
+        ends[0].receiver.receive(1, HexFormat.of().parseHex("0802" + "827d00"));
+
+        assertThatThrownBy(answer::get).hasMessageContaining("cannot read the answer of node 1");
+    }
+
+    @Test
+    void anotherFiberRunsWhileALargeFrameIsWritten() {
+        Rows rows = new Rows(1);
+        LongStream.range(0, 1 << 20).forEach(rows::add);
+        CompletableFuture<Void> otherRan = new CompletableFuture<>();
+        // With every compute thread waiting for the other fiber, only a frame that is written in turn can go before it.
+        ends[0].occupyComputeThreadsUntil(otherRan);
+
+        Ask.Answers answers = ends[0].fibers.enter(() -> {
+            ends[0].fibers.spawn(() -> {
+                ends[0].sent.add(new byte[0]);
+                otherRan.complete(null);
+            });
+            Ask ask = new Ask(0, 0, "echo", List.of(new PartitionRows(0, rows)));
+            return ends[0].rpc.call(1, ask, Fibers.FOREVER, () -> true);
+        });
+
+        assertThat(ends[0].sent.getFirst().length).isZero();
+        assertThat(answers.rows().getFirst().get(rows.size() - 1, 0)).isEqualTo(rows.size() - 1);
+    }
+
     /** One node, whose frames arrive on the thread that sends them. */
     private final class End implements Network {
         final int id;
-        final Fibers fibers = new Fibers(new ThreadScheduler(1), 2);
+        final ThreadScheduler scheduler = new ThreadScheduler(1);
+        final Fibers fibers = new Fibers(scheduler, 2);
+        final List<byte[]> sent = new CopyOnWriteArrayList<>();
         final Rpc rpc;
         Receiver receiver = (_, _) -> {};
         IntConsumer crashWatcher = _ -> {};
@@ -112,8 +172,15 @@ class RpcTest {
             this.rpc = new Rpc(id, fibers, this, 0);
         }
 
+        void occupyComputeThreadsUntil(CompletableFuture<Void> end) {
+            for (int task = 0; task < 16; task++) {
+                var _ = scheduler.compute(end::join);
+            }
+        }
+
         @Override
         public void send(int node, Lane lane, byte[] frame) {
+            sent.add(frame);
             ends[node].receiver.receive(id, frame);
         }
 
