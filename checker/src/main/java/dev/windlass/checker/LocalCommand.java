@@ -65,6 +65,13 @@ final class LocalCommand implements Callable<Integer> {
     private boolean secure;
 
     @Option(
+            names = "--cluster-option",
+            paramLabel = "OPTION",
+            showDefaultValue = Visibility.NEVER,
+            description = "Is handed on to 'windlass cluster', as in --cluster-option=--memory=512m. May be repeated.")
+    private List<String> clusterOptions = new ArrayList<>();
+
+    @Option(
             names = "--restore-onto",
             paramLabel = "N",
             description = "Takes a backup after the scenario, and checks it restored onto this many nodes.")
@@ -163,6 +170,7 @@ final class LocalCommand implements Callable<Integer> {
         var words = new ArrayList<>(
                 List.of(launcher, "cluster", "--nodes=" + nodes, "--port=" + firstPort, "--secure=" + secure));
         words.addAll(List.of(options));
+        words.addAll(clusterOptions);
         return words;
     }
 

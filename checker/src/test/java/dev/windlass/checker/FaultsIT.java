@@ -24,6 +24,13 @@ class FaultsIT {
         assertPasses(directory, "brief-resize", "--secure", "--min-resizes=2");
     }
 
+    @Test
+    void standbysOnDiskKeepEveryPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        assertPasses(directory, "brief", "--clock=manual", "--cluster-option=--standbys=on_disk", "--min-faults=4");
+
+        assertThat(directory.resolve("run/cluster/cluster.json")).content().contains("--standbys", "on_disk");
+    }
+
     /** Long enough for one source to be killed, and for one partition to lag. */
     @Test
     void linksFromKafkaCountOnceThoughASourceIsKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {

@@ -8,6 +8,7 @@ import dev.windlass.server.node.MemoryOption;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.node.SettingsOptions;
+import dev.windlass.server.node.StandbysOption;
 import dev.windlass.server.text.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
         name = "cluster",
         description = {
             "Run a cluster on this machine, with one process for each node.",
-            "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values, apart from --memory."
+            "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values, apart from --memory and --standbys."
         },
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required option.
@@ -52,6 +53,9 @@ public final class ClusterCommand implements Callable<Integer> {
     private MemoryOption memory = new MemoryOption();
 
     @Mixin
+    private StandbysOption standbys = new StandbysOption();
+
+    @Mixin
     private SettingsOptions options = new SettingsOptions();
 
     @Override
@@ -73,7 +77,7 @@ public final class ClusterCommand implements Callable<Integer> {
                     settings,
                     firstPort,
                     secure || Files.exists(directory.credentials().root()),
-                    new NodeJvm(memory.bytes()));
+                    new NodeJvm(memory.bytes(), standbys.arguments()));
             cluster.stopAtExit(() -> {});
             cluster.start();
             System.err.printf(

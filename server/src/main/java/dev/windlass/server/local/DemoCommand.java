@@ -59,7 +59,7 @@ public final class DemoCommand implements Callable<Integer> {
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-demo-"));
         Settings settings = Settings.of(NODES, WINDOW, GRACE, ComponentsJob.CONTRACTION);
         LocalCluster cluster = new LocalCluster(
-                directory, settings, port != null ? port : freePorts(), /* secure= */ false, new NodeJvm(null));
+                directory, settings, port != null ? port : freePorts(), /* secure= */ false, new NodeJvm());
         cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));
         System.err.println("windlass: starting " + NODES + " nodes in " + directory.root());
         cluster.start();

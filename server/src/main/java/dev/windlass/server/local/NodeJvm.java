@@ -37,10 +37,16 @@ final class NodeJvm {
     private final List<String> inherited = ManagementFactory.getRuntimeMXBean().getInputArguments();
     private final JvmSizing sizing = new JvmSizing(inherited);
     private final @Nullable Long memoryBytes;
+    private final List<String> nodeOptions;
+
+    NodeJvm() {
+        this(null, List.of());
+    }
 
     /** Without {@code memoryBytes}, the nodes share the machine's. */
-    NodeJvm(@Nullable Long memoryBytes) {
+    NodeJvm(@Nullable Long memoryBytes, List<String> nodeOptions) {
         this.memoryBytes = memoryBytes;
+        this.nodeOptions = List.copyOf(nodeOptions);
     }
 
     /** Returns the budget of each node, or throws an {@link IllegalArgumentException} if that many nodes cannot run here. */
@@ -67,6 +73,7 @@ final class NodeJvm {
         command.addAll(inherited);
         command.addAll(List.of("-cp", classPath(), Main.class.getName()));
         command.addAll(List.of("node", "--memory", Sizes.format(budget.totalBytes())));
+        command.addAll(nodeOptions);
         return command;
     }
 

@@ -35,7 +35,7 @@ public final class TemporaryCluster implements AutoCloseable {
                         settings.nodes(), new Random().ints(PORT_RANGES_TO_TRY, MIN_PORT, MAX_PORT))
                 .orElseThrow(() -> new CommandFailure("No free ports were found"));
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-run-"));
-        LocalCluster cluster = new LocalCluster(directory, settings, firstPort, /* secure= */ false, new NodeJvm(null));
+        LocalCluster cluster = new LocalCluster(directory, settings, firstPort, /* secure= */ false, new NodeJvm());
         cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));
         cluster.start();
         if (!cluster.awaitReady()) {

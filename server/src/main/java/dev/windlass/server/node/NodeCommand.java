@@ -123,12 +123,8 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Also saves a running loop every N supersteps, and not only by time.")
     private int cutEverySupersteps = Tuning.defaults().cutEverySupersteps();
 
-    @Option(
-            names = "--standbys",
-            paramLabel = "KIND",
-            description =
-                    "How a second node keeps each partition ready: in_memory (as far as there is room), on_disk or none. Default: in_memory.")
-    private Tuning.Standbys standbys = Tuning.defaults().standbys();
+    @Mixin
+    private StandbysOption standbys = new StandbysOption();
 
     @Mixin
     private SettingsOptions options = new SettingsOptions();
@@ -183,7 +179,7 @@ public final class NodeCommand implements Callable<Integer> {
         backend.attach(Services.on(platform));
         Tuning tuning = Tuning.defaults()
                 .withGridFromNodes(gridFromNodes)
-                .withStandbys(standbys)
+                .withStandbys(standbys.kind())
                 .withCutEverySupersteps(cutEverySupersteps);
         Node node = Node.start(id, engineSettings, tuning, plan, platform);
         engine = node;
