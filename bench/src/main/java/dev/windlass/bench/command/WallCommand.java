@@ -2,6 +2,8 @@ package dev.windlass.bench.command;
 
 import static dev.windlass.bench.command.TrafficOptions.require;
 
+import dev.windlass.bench.fault.Injector;
+import dev.windlass.bench.fault.NodeProcesses;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.run.LocalCluster;
 import dev.windlass.bench.run.Run;
@@ -19,6 +21,9 @@ import picocli.CommandLine.Option;
 public final class WallCommand extends ClusterCommand {
     @Mixin
     NewClusterOptions newCluster = new NewClusterOptions();
+
+    @Mixin
+    FaultOptions faults = new FaultOptions();
 
     @Option(names = "--grace", paramLabel = "DURATION", defaultValue = "5s", description = "The cluster's grace.")
     Duration grace = Duration.ZERO;
@@ -45,18 +50,34 @@ public final class WallCommand extends ClusterCommand {
                     "Sends only this share of the batches. Share 0 also measures lag, runs the analysts and checks.")
     Share share = Share.ALL;
 
+    private @Nullable LocalCluster ownCluster;
+
     @Override
     LocalCluster startCluster() throws IOException {
         require(startMs == null && share.of() == 1, "--start and --share need a running cluster");
-        return newCluster.start(
+        faults.check(newCluster.nodes, traffic);
+        ownCluster = newCluster.start(
                 traffic.window,
                 "--grace=" + grace.toMillis() + "ms",
                 traffic.preload > 0 ? "--clock=manual" : "--clock=wall");
+        return ownCluster;
     }
 
     @Override
-    void execute(LongFunction<Run> runs) throws InterruptedException {
-        new WallBenchmark(runs.apply(startMs == null ? prepare(runs.apply(0)) : agreedStart(startMs)), grace)
+    void execute(LongFunction<Run> runs) throws IOException, InterruptedException {
+        if (faults.kinds.isEmpty()) {
+            measure(runs, null);
+        } else if (ownCluster == null) {
+            throw new IllegalArgumentException("--faults strikes only a cluster that the benchmark starts itself");
+        } else {
+            try (NodeProcesses processes = ownCluster.processes()) {
+                measure(runs, faults.injector(processes));
+            }
+        }
+    }
+
+    private void measure(LongFunction<Run> runs, @Nullable Injector injector) throws InterruptedException {
+        new WallBenchmark(runs.apply(startMs == null ? prepare(runs.apply(0)) : agreedStart(startMs)), grace, injector)
                 .run(share, analysts, straggle);
     }
 

@@ -11,8 +11,10 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,12 +30,29 @@ public record ClusterClient(Nodes nodes) {
     public boolean awaitReady() throws InterruptedException {
         return nodes.untilAnswered("waiting for a ready cluster", node -> {
             JsonNode status = ok(get(node, "/v1/status", TIMEOUT));
-            if (!status.required("ready").asBoolean()
-                    || !status.required("fully_replicated").asBoolean()) {
+            if (!isWhole(status)) {
                 throw new IOException(status.toString());
             }
             return status.hasNonNull("published");
         });
+    }
+
+    /** Returns the coordinating node, if a window is published and every node is up and has its share of the partitions. */
+    public OptionalInt coordinatorIfRecovered(long window) throws InterruptedException {
+        JsonNode status = read("/v1/status");
+        IntSummaryStatistics shares = status.required("nodes")
+                .valueStream()
+                .mapToInt(node -> node.path("partitions").asInt(0))
+                .summaryStatistics();
+        boolean recovered = isWhole(status)
+                && status.path("published").asLong(-1) >= window
+                && shares.getMax() - shares.getMin() <= 1;
+        return recovered ? status.path("coordinator").intValueOpt() : OptionalInt.empty();
+    }
+
+    private static boolean isWhole(JsonNode status) {
+        return status.required("ready").asBoolean()
+                && status.required("fully_replicated").asBoolean();
     }
 
     /** Sends a batch until it has a verdict, and fails unless every link is accepted. */

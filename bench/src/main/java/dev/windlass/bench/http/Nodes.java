@@ -20,6 +20,7 @@ public final class Nodes implements AutoCloseable {
     private final Duration patience;
     private final AtomicInteger turn = new AtomicInteger();
     private final HttpClient http;
+    private volatile List<Integer> passedOver = List.of();
 
     /** One try of a call. An {@link IOException} means that there is no answer yet. */
     interface Attempt<T> {
@@ -44,6 +45,11 @@ public final class Nodes implements AutoCloseable {
         return urls.size();
     }
 
+    /** Sends no further calls to these nodes, as a load balancer would not, until others or none are named. */
+    public void passOver(List<Integer> nodes) {
+        passedOver = List.copyOf(nodes);
+    }
+
     Duration patience() {
         return patience;
     }
@@ -56,7 +62,11 @@ public final class Nodes implements AutoCloseable {
         long startNanos = System.nanoTime();
         Duration pause = FIRST_PAUSE;
         for (int node = firstNode; ; node++) {
-            URI url = urls.get(Math.floorMod(node, urls.size()));
+            int id = Math.floorMod(node, urls.size());
+            if (passedOver.contains(id)) {
+                continue;
+            }
+            URI url = urls.get(id);
             try {
                 return attempt.on(url);
             } catch (IOException e) {

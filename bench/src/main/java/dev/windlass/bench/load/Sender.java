@@ -56,6 +56,10 @@ public final class Sender {
         }
     }
 
+    public Latencies acknowledgements() {
+        return acknowledgements;
+    }
+
     /** Describes the acknowledgements since the previous lap, and counts the refusals so far. */
     public String lap() {
         return acknowledgements.lap() + "; refused so far: " + refused.sum();

@@ -1,6 +1,7 @@
 package dev.windlass.bench.run;
 
 import dev.windlass.bench.desk.Windlass;
+import dev.windlass.bench.fault.NodeProcesses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -46,6 +47,11 @@ public final class LocalCluster implements AutoCloseable {
             }
         }
         return Target.read(directory);
+    }
+
+    /** Returns the nodes of a cluster that has started. */
+    public NodeProcesses processes() throws IOException {
+        return new NodeProcesses(Target.listedNodes(directory));
     }
 
     @Override

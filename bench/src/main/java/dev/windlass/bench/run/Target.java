@@ -17,15 +17,19 @@ public record Target(List<URI> urls, List<Long> pids, Login login) {
 
     /** Reads the folder of {@code windlass cluster}. */
     public static Target read(Path directory) throws IOException {
-        JsonNode nodes = JsonMapper.shared()
-                .readTree(Files.readString(directory.resolve(CLUSTER_FILE)))
-                .required("nodes");
+        JsonNode nodes = listedNodes(directory);
         return new Target(
                 nodes.valueStream()
                         .map(node -> URI.create(node.required("url").asString()))
                         .toList(),
                 nodes.valueStream().map(node -> node.required("pid").asLong()).toList(),
                 Login.toLocalCluster(directory));
+    }
+
+    static JsonNode listedNodes(Path directory) throws IOException {
+        return JsonMapper.shared()
+                .readTree(Files.readString(directory.resolve(CLUSTER_FILE)))
+                .required("nodes");
     }
 
     /** Returns the resident memory, other than files, of the nodes that this machine shows, which only Linux does. */

@@ -3,6 +3,8 @@ package dev.windlass.bench.run;
 import dev.windlass.bench.check.Audit;
 import dev.windlass.bench.check.Claim;
 import dev.windlass.bench.check.Witness;
+import dev.windlass.bench.fault.Injector;
+import dev.windlass.bench.fault.Strike;
 import dev.windlass.bench.load.Analysts;
 import dev.windlass.bench.load.Latencies;
 import dev.windlass.bench.load.Plan;
@@ -14,19 +16,25 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Sends links at a fixed rate on the wall clock, and watches the windows come out. Share 0 also checks the answers. */
 public final class WallBenchmark {
     private final Run run;
     private final Duration grace;
+    private final @Nullable Injector injector;
     private final Audit audit;
     private final Sender sender;
     private final Latencies lookups = new Latencies();
     private final List<Measurement> measurements = new ArrayList<>();
+    private final List<Strike> strikes = new ArrayList<>();
 
-    public WallBenchmark(Run run, Duration grace) {
+    public WallBenchmark(Run run, Duration grace, @Nullable Injector injector) {
         this.run = run;
         this.grace = grace;
+        this.injector = injector;
         this.audit = new Audit(run.plan());
         this.sender = new Sender(run.cluster());
     }
@@ -39,9 +47,12 @@ public final class WallBenchmark {
             run.out().println(sender.report());
             return;
         }
-        try (Tasks tasks = new Tasks(3)) {
+        try (Tasks tasks = new Tasks(4)) {
             tasks.start(() -> sender.sendOnTime(run.batches(), share, straggle));
             tasks.start(() -> watch(startMs));
+            if (injector != null) {
+                tasks.start(() -> strikes.addAll(injector.run(run.cluster(), innerClosesMs(), run.progress())));
+            }
             if (analysts > 0) {
                 tasks.start(() -> {
                     WallClock.sleepUntil(dueMs(run.plan().measured().getFirst()));
@@ -64,6 +75,14 @@ public final class WallBenchmark {
         }
     }
 
+    /** Leaves out the first and the last window, since the analysts read only between those two closes. */
+    private SortedMap<Long, Long> innerClosesMs() {
+        List<Plan.Window> windows = run.plan().measured();
+        SortedMap<Long, Long> closes = new TreeMap<>();
+        windows.subList(1, windows.size() - 1).forEach(window -> closes.put(window.number(), dueMs(window)));
+        return closes;
+    }
+
     private long dueMs(Plan.Window window) {
         return run.plan().endMs(window) + grace.toMillis();
     }
@@ -77,7 +96,13 @@ public final class WallBenchmark {
         if (lookups.count() > 0) {
             run.out().println("lookup: " + lookups);
         }
-        report.costs();
+        if (injector == null) {
+            report.costs();
+        } else {
+            // A killed process takes its processor time and its memory with it, so there are no costs to report.
+            new FaultReport(strikes, measurements, lookups, sender.acknowledgements())
+                    .print(run.out(), injector.faults());
+        }
         run.out().println(describeBacklog(lag, run.plan().windowMs() / 1e3));
         run.out().println(lag);
     }
