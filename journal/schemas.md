@@ -67,6 +67,10 @@ next time that the older node wrote the manifest.
 Unknown fields are not carried along when a record is rewritten. That would need a slot in every record and in each of its `with`
 methods. Instead a new stored field must be safe to lose, or arrive over two releases.
 
+As a trial I built a second release, with a new first component in `Report` and in a directive's `Authority`, a new notice sent
+with every report, and protocol version 4. Three real nodes were moved to it one at a time, with a window of links after each. Every window was
+published, and every node gave the right label and size. The coordinator was the last to move, so a newer coordinator with older nodes was not tried.
+
 ## Large frames
 
 A frame was written in its fiber's turn, which heartbeats wait for. At the rate in the table, the largest frame of 96 MiB holds the turn for
