@@ -58,9 +58,6 @@ public final class Replica {
     /** Whether the files must be deleted before anything else is done. */
     private volatile boolean condemned;
 
-    /** Whether the disk copy has had every record of the reading that is under way. */
-    private boolean extendingTail;
-
     private long lastImageTry = CarriedState.NO_WINDOW;
     private long spilledBytes;
 
@@ -98,9 +95,10 @@ public final class Replica {
         long[] bytesRead = {0};
         journal.read(after(copy.end()), records -> {
             records.forEach(record -> bytesRead[0] += record.bytes().length);
-            fibers.compute(1, () -> records.forEach(record -> replay(copy, record)));
+            fibers.compute(1, () -> records.forEach(record -> takeInMemory(copy, record, journal)));
             return true;
         });
+        requireAtEnd(copy, journal);
         LOG.info(
                 "Partition {} is restored: {}, and {} KiB of its journal in {} ms",
                 partition,
@@ -121,14 +119,20 @@ public final class Replica {
      */
     void followInMemory(JournalView journal, long published) {
         MemoryCopy copy = load(journal);
-        extendingTail = isOnDisk(journal) && hasRoomInTail();
-        // Either copy may be the one that is behind, and each skips what it has.
-        boolean diskIsBehind =
-                extendingTail && disk.end().position() < copy.end().position();
+        boolean extendsTail = isOnDisk(journal) && hasRoomInTail();
+        boolean diskIsBehind = extendsTail && disk.end().position() < copy.end().position();
         journal.read(after(diskIsBehind ? disk.end() : copy.end()), records -> {
-            fibers.compute(1, () -> records.forEach(record -> follow(copy, record)));
+            fibers.compute(
+                    1,
+                    () -> records.forEach(record -> {
+                        if (extendsTail && hasRoomInTail()) {
+                            takeOnDisk(record, journal);
+                        }
+                        takeInMemory(copy, record, journal);
+                    }));
             return true;
         });
+        requireAtEnd(copy, journal);
         fibers.compute(1, () -> copy.applyHeldThrough(Version.endOf(published)));
         copy.noteCheckpoint(Anchor.checkpointOf(journal));
         settle(published);
@@ -148,8 +152,9 @@ public final class Replica {
         return hasRoomOnDisk()
                 && isOnDisk(journal)
                 && journal.read(after(disk.end()), records -> {
-                    // The tail cannot tell that a record is missing, so none may follow one that was refused.
-                    boolean written = fibers.compute(() -> onDisk(() -> records.forEach(disk::append)));
+                    fibers.compute(1, () -> records.forEach(record -> takeOnDisk(record, journal)));
+                    boolean written =
+                            disk.end().position() >= records.getLast().span().end();
                     return written && hasRoomOnDisk() && (wasLong || disk.tailBytes() <= disk.tailLimit());
                 });
     }
@@ -306,12 +311,28 @@ public final class Replica {
         return fibers.now() < diskRestsUntil;
     }
 
-    private void follow(MemoryCopy copy, Logged record) {
-        if (extendingTail) {
-            extendingTail = onDisk(() -> disk.append(record)) && hasRoomInTail();
+    private void takeOnDisk(Logged record, JournalView journal) {
+        if (isNext(record, disk.end(), journal)) {
+            onDisk(() -> disk.append(record));
         }
-        if (record.span().start() >= copy.end().position()) {
+    }
+
+    private void takeInMemory(MemoryCopy copy, Logged record, JournalView journal) {
+        if (isNext(record, copy.end(), journal)) {
             replay(copy, record);
+        }
+    }
+
+    /** A copy takes no record but the very next, and so never has a gap. */
+    private static boolean isNext(Logged record, Anchor end, JournalView journal) {
+        long start = record.span().start();
+        return start >= end.position() && journal.isEmpty(new Span(end.position(), start));
+    }
+
+    private void requireAtEnd(MemoryCopy copy, JournalView journal) {
+        if (!journal.isEmpty(after(copy.end()))) {
+            throw EngineException.unavailable(
+                    "The copy of partition " + partition + " has not reached its journal's end");
         }
     }
 

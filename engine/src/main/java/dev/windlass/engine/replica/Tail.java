@@ -65,11 +65,8 @@ final class Tail {
         deleteUnusedFiles();
     }
 
-    /** Adds the record that follows {@link #end} in the journal, or ignores an earlier one. */
+    /** Adds the record that follows {@link #end} in the journal. */
     void append(Logged record) {
-        if (record.span().start() < end.position()) {
-            return;
-        }
         String name = appendingTo;
         if (name == null || appendAt >= fileBytes) {
             name = PREFIX + "%016x".formatted(record.span().start());
