@@ -9,6 +9,7 @@ import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -85,14 +86,17 @@ final class Cutter {
 
     /** Does what is to be done once the loop has moved past a barrier. */
     void afterBarrier(Tally total) {
+        List<Runnable> writes = new ArrayList<>();
         if (unrecorded != null && plan.owners()[0] == node.id()) {
             var request = new CoordinatorCalls.RecordCut(unrecorded, pass);
-            node.fibers().retry(() -> node.router().callCoordinator(request), _ -> {});
+            writes.add(() -> node.fibers().retry(() -> node.router().callCoordinator(request), _ -> {}));
         }
         unrecorded = null;
         if (total.cutWanted() && loop.canCut()) {
-            cut();
+            writes.add(this::cut);
         }
+        // Both need only end before the next barrier.
+        node.fibers().forEach(writes, Runnable::run);
     }
 
     private void cut() {

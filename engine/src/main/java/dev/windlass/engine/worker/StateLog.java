@@ -117,13 +117,12 @@ final class StateLog {
         return journal.append(record).thenAccept(span -> copy.note(new Logged(span, record), lastWindow));
     }
 
-    /** Stores a cut, and drops all others but those in {@code lineage}. */
+    /** Stores a cut, and drops all others but those in {@code lineage}. The loop waits, so {@link #tidy} deletes them. */
     void saveCut(Attachment.Cut cut, List<Supplier<CutPart>> parts, Collection<Attachment.Cut> lineage) {
         List<Supplier<byte[]>> records = parts.stream()
                 .<Supplier<byte[]>>map(part -> () -> CutPart.FORMAT.encode(part.get()))
                 .toList();
         journal.attach(cut, records, other -> other instanceof Attachment.Cut old && !lineage.contains(old));
-        journal.collectGarbage();
     }
 
     /** Hands over a cut's parts, on compute threads. */

@@ -17,7 +17,6 @@ import java.util.random.RandomGenerator;
 /** A cluster's settings and job. Limits are often tiny, so that a short run rolls, spills, cuts and expires. */
 record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
     private static final long MEMORY_BYTES = 256 << 20;
-    private static final long TINY_PASS_BYTES = 128;
     private static final int MAX_SUPERSTEPS = 1_000;
 
     static Setup draw(World world) {
@@ -43,18 +42,14 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
     }
 
     private static Tuning drawTuning(World world) {
-        Tuning drawn = Tuning.defaults()
+        return Tuning.defaults()
                 .withBufferBytes(world.pick(List.of(1L, 1L << 10, 1L << 20)))
                 .withSegmentBytes(world.pick(List.of(1L << 8, 1L << 11, 1L << 20)))
                 .withCutEverySupersteps(world.pick(List.of(1, 3, 1_000)))
                 .withGridFromNodes(world.pick(List.of(2, 100)))
                 .withPassRecordsPerNode(world.pick(List.of(0L, 1L, 100_000L)))
-                .withPassBytes(world.pick(List.of(TINY_PASS_BYTES, 1L << 10, 1L << 20)))
+                .withPassBytes(world.pick(List.of(1L << 7, 1L << 10, 1L << 20)))
                 .withStandbys(world.pick(List.of(Tuning.Standbys.values())));
-        // Passes of a few records that are also cut at every superstep take longer than the traffic that makes them.
-        return drawn.passBytes() == TINY_PASS_BYTES
-                ? drawn.withCutEverySupersteps(Math.max(3, drawn.cutEverySupersteps()))
-                : drawn;
     }
 
     private static Workload drawWorkload(World world) {
