@@ -85,5 +85,9 @@ records, each an entry of its own. Putting several records in an entry is the ne
 **What I had not foreseen.** The first run's repeats began as the lost node's copies were being repaired, and all four nodes ran out
 of direct memory. Repeats alone did not do that. Busy bookies made reads slow, slow reads went to a second bookie, and
 BookKeeper's client never frees the answer that loses: its decoder takes one reference too many. Keys made reads frequent enough
-to show it. `SurplusAnswers` frees them, and the second run above, with the same overlap, ran out of nothing. An answer that comes
-after the read's time-out of 5 s still leaks.
+to show it. `SurplusAnswers` frees them, and the second run above, with the same overlap, ran out of nothing.
+
+It first wrapped the read's callback, through a proxy written into a private field of the client. An answer that came after the
+read's time-out of 5 s never reached that callback, and still leaked. Doing without speculative reads would have left the same leak,
+and made every read wait out a paused bookie. Now a handler behind the decoder drops the extra reference, which covers both cases.
+The price is that the client runs on our own NIO thread, as it already did with TLS, and not on its epoll thread. We did not time that.

@@ -2,15 +2,8 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeTls;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Objects;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
 import org.apache.bookkeeper.auth.AuthToken;
@@ -38,16 +31,9 @@ final class BookieTls {
         settings.setBookieAuthProviderFactoryClass(CertificatesOnly.class.getName());
     }
 
-    /** Returns an I/O thread for BookKeeper's client, which upgrades each connection that is made on it. */
-    static EventLoopGroup clientThread(NodeTls tls) {
-        ThreadFactory threads = new DefaultThreadFactory("bookkeeper-tls", /* daemon= */ true);
-        return new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()) {
-            @Override
-            public ChannelFuture register(Channel connection) {
-                connection.pipeline().addFirst(new TlsUpgrade(() -> limited(new SslHandler(tls.connectingEngine()))));
-                return super.register(connection);
-            }
-        };
+    /** Returns a handler that starts TLS on one of the client's connections. */
+    static TlsUpgrade upgrade(NodeTls tls) {
+        return new TlsUpgrade(() -> limited(new SslHandler(tls.connectingEngine())));
     }
 
     private static SslHandler limited(SslHandler handler) {

@@ -16,7 +16,6 @@ final class ClientSettings {
         settings.setProperty(Peers.class.getName(), peers);
         settings.setProperty(Catalog.class.getName(), catalog);
 
-        settings.setNumIOThreads(1);
         settings.setNumWorkerThreads(1);
         settings.setThrottleValue(0);
         // Only the older protocol reads in batches.

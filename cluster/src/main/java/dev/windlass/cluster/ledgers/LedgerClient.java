@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +36,7 @@ final class LedgerClient implements AutoCloseable {
 
     private final Peers peers;
     private final Catalog catalog;
-    private final Optional<EventLoopGroup> tlsThread;
+    private final EventLoopGroup ioThread;
     private final BookKeeper bookKeeper;
     private final BookieClientImpl bookies;
     private final Map<?, ?> poolsByBookie;
@@ -47,16 +46,15 @@ final class LedgerClient implements AutoCloseable {
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
         this.peers = peers;
         this.catalog = catalog;
-        BookKeeper.Builder builder = BookKeeper.forConfig(ClientSettings.of(peers, catalog));
-        tlsThread = peers.config().tls().map(BookieTls::clientThread);
-        tlsThread.ifPresent(builder::eventLoopGroup);
+        ioThread = new ClientThread(peers.config().tls());
         try {
-            bookKeeper = builder.build();
+            bookKeeper = BookKeeper.forConfig(ClientSettings.of(peers, catalog))
+                    .eventLoopGroup(ioThread)
+                    .build();
         } catch (BKException e) {
             throw new IOException("Cannot start the ledger client", e);
         }
         bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
-        SurplusAnswers.freeIn(bookKeeper);
         poolsByBookie = poolsOf(bookies);
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         stallWatch = new StallWatch(peers, this::probe, this::disconnect);
@@ -172,9 +170,7 @@ final class LedgerClient implements AutoCloseable {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         } finally {
-            tlsThread.ifPresent(thread -> {
-                var _ = thread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-            });
+            var _ = ioThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         }
     }
 

@@ -1,60 +1,32 @@
 package dev.windlass.cluster.ledgers;
 
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
-import org.apache.bookkeeper.client.BookKeeper;
-import org.apache.bookkeeper.proto.BookieClient;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.BatchedReadEntryCallback;
-import org.apache.commons.lang3.reflect.FieldUtils;
-import org.jspecify.annotations.Nullable;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import org.apache.bookkeeper.proto.BookieProtocol.BatchedReadResponse;
 
 /**
- * Frees the answers to a batch read that come after the first.
+ * Lets BookKeeper's client free the answers that a batch read does not keep: those that come after another bookie's, or after
+ * the read has timed out.
  *
- * <p>A read that is slow is also sent to another bookie. BookKeeper 4.18 decodes each answer with one reference too many, so
- * one that the read does not keep stays in direct memory for good. Busy bookies could use all of that up within a minute.
+ * <p>BookKeeper 4.18 decodes each answer with one reference too many, so these would stay in direct memory for good. Busy
+ * bookies could use all of that up within a minute. A read that keeps its answer takes a reference of its own.
  */
-record SurplusAnswers(BookieClient bookies) implements InvocationHandler {
-    /** One is released by the connection, and one by nobody. A read that keeps the answer adds a third. */
-    private static final int REFERENCES_AS_DECODED = 2;
+final class SurplusAnswers extends ChannelInboundHandlerAdapter {
+    private static final String DECODER = "bookieProtoDecoder";
 
-    /** The client has no hook for this. */
-    static void freeIn(BookKeeper client) {
-        Object freeing = Proxy.newProxyInstance(
-                BookieClient.class.getClassLoader(),
-                new Class<?>[] {BookieClient.class},
-                new SurplusAnswers(client.getClientCtx().getBookieClient()));
-        try {
-            FieldUtils.writeField(client, "bookieClient", freeing, /* forceAccess= */ true);
-        } catch (IllegalAccessException e) {
-            throw new LinkageError("BookKeeper's client has changed", e);
-        }
+    private SurplusAnswers() {}
+
+    /** Call it once the client has put its own handlers in the pipeline. */
+    static void freeIn(ChannelPipeline pipeline) {
+        pipeline.addAfter(DECODER, null, new SurplusAnswers());
     }
 
     @Override
-    public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
-        for (int place = 0; arguments != null && place < arguments.length; place++) {
-            if (arguments[place] instanceof BatchedReadEntryCallback read
-                    && method.getParameterTypes()[place] == BatchedReadEntryCallback.class) {
-                arguments[place] = freeing(read);
-            }
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof BatchedReadResponse answer && answer.refCnt() > 1) {
+            answer.release();
         }
-        try {
-            return method.invoke(bookies, arguments);
-        } catch (InvocationTargetException e) {
-            throw e.getCause();
-        }
-    }
-
-    static BatchedReadEntryCallback freeing(BatchedReadEntryCallback read) {
-        return (code, ledgerId, firstId, entries, context) -> {
-            boolean hasSurplus = entries != null && entries.refCnt() == REFERENCES_AS_DECODED;
-            read.readEntriesComplete(code, ledgerId, firstId, entries, context);
-            if (hasSurplus && entries.refCnt() == REFERENCES_AS_DECODED) {
-                entries.release();
-            }
-        };
+        context.fireChannelRead(message);
     }
 }

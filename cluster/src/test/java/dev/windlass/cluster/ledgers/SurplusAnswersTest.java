@@ -9,16 +9,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SurplusAnswersTest {
     private static final int ENTRIES = 60;
     private static final byte[] ENTRY = new byte[512 << 10];
 
-    /** The reads go to the paused bookie first, which answers them after another has. */
-    @Test
-    void lateAnswersToReadsHoldNoMemory(@TempDir Path directory) throws Exception {
+    /** The reads go to the paused bookie first, which answers them after another has, or even after they have timed out. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7_000})
+    void lateAnswersToReadsHoldNoMemory(int furtherPauseMillis, @TempDir Path directory) throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 4)) {
             cluster.spawn(1);
             cluster.start(0, 2, 3);
@@ -36,6 +38,7 @@ class SurplusAnswersTest {
                     .mapToObj(entry -> ledger.read(entry, entry + 1))
                     .toList();
             reads.forEach(read -> assertThat(read.join()).containsExactly(ENTRY));
+            Thread.sleep(furtherPauseMillis);
             cluster.resume(1);
             // Only that bookie is left, and it answers in order.
             cluster.stop(0, 2);

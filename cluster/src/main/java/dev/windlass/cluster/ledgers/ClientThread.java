@@ -1,0 +1,30 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.NodeTls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Optional;
+
+/** The I/O thread of BookKeeper's client. It adds our handlers to each connection, for which the client has no other hook. */
+final class ClientThread extends MultiThreadIoEventLoopGroup {
+    private final Optional<NodeTls> tls;
+
+    ClientThread(Optional<NodeTls> tls) {
+        super(1, new DefaultThreadFactory("bookkeeper-io", /* daemon= */ true), NioIoHandler.newFactory());
+        this.tls = tls;
+    }
+
+    /** The client's handlers are added during the registration, and it connects only after that. */
+    @Override
+    public ChannelFuture register(Channel connection) {
+        tls.map(BookieTls::upgrade).ifPresent(connection.pipeline()::addFirst);
+        return super.register(connection).addListener(registration -> {
+            if (registration.isSuccess() && connection.isOpen()) {
+                SurplusAnswers.freeIn(connection.pipeline());
+            }
+        });
+    }
+}
