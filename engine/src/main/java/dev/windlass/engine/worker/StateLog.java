@@ -18,7 +18,9 @@ import dev.windlass.engine.replica.Upkeep;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * long past, it never changes while it is written, so it holds nothing up.
  */
 final class StateLog {
+    private static final long CUT_BYTES_AT_ONCE = 256 << 10;
+
     private final NodeContext node;
     private final Journal journal;
     private final Replica replica;
@@ -119,10 +123,24 @@ final class StateLog {
 
     /** Stores a cut, and drops all others but those in {@code lineage}. The loop waits, so {@link #tidy} deletes them. */
     void saveCut(Attachment.Cut cut, List<Supplier<CutPart>> parts, Collection<Attachment.Cut> lineage) {
-        List<Supplier<byte[]>> records = parts.stream()
-                .<Supplier<byte[]>>map(part -> () -> CutPart.FORMAT.encode(part.get()))
-                .toList();
-        journal.attach(cut, records, other -> other instanceof Attachment.Cut old && !lineage.contains(old));
+        journal.attach(
+                writer -> {
+                    Iterator<Supplier<CutPart>> rest = parts.iterator();
+                    while (rest.hasNext()) {
+                        node.fibers().compute(() -> encodeSome(rest)).forEach(writer::append);
+                    }
+                    return cut;
+                },
+                other -> other instanceof Attachment.Cut old && !lineage.contains(old));
+    }
+
+    /** Most parts are tiny, and a trip to a compute thread for each would take longer than storing them all. */
+    private static List<byte[]> encodeSome(Iterator<Supplier<CutPart>> parts) {
+        List<byte[]> records = new ArrayList<>();
+        for (long bytes = 0; bytes < CUT_BYTES_AT_ONCE && parts.hasNext(); bytes += records.getLast().length) {
+            records.add(CutPart.FORMAT.encode(parts.next().get()));
+        }
+        return records;
     }
 
     /** Hands over a cut's parts, on compute threads. */
