@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param published the latest published window; null if there is none, or if this node cannot be sure which it is
  * @param firstOpenWindow the earliest window that still takes input; null if this node cannot be sure
  * @param epoch counts the times that partitions have been assigned
- * @param backlogBytes accepted input that is not published yet
+ * @param backlogBytes memory for accepted input that no loop has finished with
  * @param blockedBy what the next window is waiting for, in words
  * @param jobFailure where and why the job's own code has failed on the next window; empty if it has not, or is cancelled
  */
