@@ -40,8 +40,8 @@ final class LocalCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "SCENARIO",
             showDefaultValue = Visibility.NEVER,
-            description = "none, brief, mixed, disks, resize, brief-resize, kill-every-window, pause-every-window,"
-                    + " lost-node or outage.")
+            description = "none, brief, mixed, disks, copies, resize, brief-resize, kill-every-window,"
+                    + " pause-every-window, lost-node or outage.")
     private Scenario scenario = Scenario.NONE;
 
     @Option(

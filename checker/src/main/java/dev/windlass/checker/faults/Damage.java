@@ -1,11 +1,16 @@
 package dev.windlass.checker.faults;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.apache.commons.io.FileUtils;
 
 /** The ways in which one of a stopped node's files is damaged. */
@@ -14,14 +19,36 @@ enum Damage {
     TRUNCATED,
     BIT_FLIPPED;
 
-    /** Damages a file drawn from those that hold anything, and returns it. */
-    Path inflict(Path data, SplittableRandom random) throws IOException {
-        List<File> files = FileUtils.listFiles(data.toFile(), null, true).stream()
+    static Damage draw(SplittableRandom random) {
+        return values()[random.nextInt(values().length)];
+    }
+
+    /**
+     * Draws one of the directory's entries, and then a file in it. The local copies of state are so many that a draw from
+     * all files would seldom hit a ledger or the metadata.
+     */
+    static Path drawFile(Path data, SplittableRandom random) {
+        List<List<Path>> groups = List.copyOf(filesIn(data).stream()
+                .collect(groupingBy(file -> data.relativize(file).getName(0), TreeMap::new, toList()))
+                .values());
+        List<Path> group = groups.get(random.nextInt(groups.size()));
+        return group.get(random.nextInt(group.size()));
+    }
+
+    /** Returns the files that hold anything. */
+    static List<Path> filesIn(Path folder) {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        return FileUtils.listFiles(folder.toFile(), null, true).stream()
                 .filter(file -> file.length() > 0)
+                .map(File::toPath)
                 .sorted()
                 .toList();
-        File victim = files.get(random.nextInt(files.size()));
-        try (var file = new RandomAccessFile(victim, "rw")) {
+    }
+
+    void inflict(Path victim, SplittableRandom random) throws IOException {
+        try (var file = new RandomAccessFile(victim.toFile(), "rw")) {
             long position = random.nextLong(usedLength(file));
             switch (this) {
                 case EMPTIED -> file.setLength(0);
@@ -34,7 +61,6 @@ enum Damage {
                 }
             }
         }
-        return victim.toPath();
     }
 
     /** Logs are padded with zeros ahead of their writer, and damage out there would test nothing. */

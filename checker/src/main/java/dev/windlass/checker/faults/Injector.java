@@ -169,8 +169,7 @@ public final class Injector {
         String kind = harm.name().toLowerCase(Locale.ROOT).replace('_', '-');
         killForGood(whileAnotherIsDown ? kind + "-with-another-down" : kind, victims);
         if (harm == Disk.DAMAGE) {
-            Damage damage = List.of(Damage.values()).get(random.nextInt(Damage.values().length));
-            say(damage + " " + damage.inflict(data, random));
+            damage(Damage.drawFile(data, random));
         } else {
             FileUtils.deleteDirectory(data.toFile());
         }
@@ -183,6 +182,25 @@ public final class Injector {
             start(victims.subList(1, 2));
         }
         awaitFullyReplicated(harm == Disk.DAMAGE ? List.of(node) : List.of());
+    }
+
+    /** Damages a quarter of the files in the nodes' local copies of state. Those are a cache, so no node may mind. */
+    void damageCopies(String kind, List<Integer> victims) throws IOException, InterruptedException {
+        killForGood(kind, victims);
+        for (int node : victims) {
+            for (Path file : Damage.filesIn(cluster.data(node).resolve("copies"))) {
+                if (random.nextInt(4) == 0) {
+                    damage(file);
+                }
+            }
+        }
+        start(victims);
+    }
+
+    private void damage(Path file) throws IOException {
+        Damage damage = Damage.draw(random);
+        damage.inflict(file, random);
+        say(damage + " " + file);
     }
 
     void awaitFullyReplicated() throws IOException, InterruptedException, StalledException {

@@ -25,6 +25,8 @@ public enum Scenario {
     BRIEF,
     /** Wiped, rolled-back and damaged disks, also while another node is down. */
     DISKS,
+    /** Damage to the local copies of state, on one node and on all, among kills and pauses. */
+    COPIES,
     /** Rounds of adding, replacing, restarting and retiring nodes, with faults in each step and between steps. */
     RESIZE,
     /** A node is added and then retired, with a fault in each step. */
@@ -99,6 +101,7 @@ public enum Scenario {
                 faults.kill("kill-all", faults.allNodes(), 1000);
             }
             case DISKS -> inRounds(diskFaults(faults), faults.random(), endMs);
+            case COPIES -> inRounds(copyFaults(faults), faults.random(), endMs);
             case RESIZE -> resizeInRounds(faults, endMs);
             case BRIEF_RESIZE -> {
                 Resizer resizer = Resizer.takeOver(faults);
@@ -173,6 +176,18 @@ public enum Scenario {
             steps.add(() -> faults.harm(harm, true));
         }
         return steps;
+    }
+
+    private static List<Step> copyFaults(Injector faults) {
+        SplittableRandom random = faults.random();
+        return new ArrayList<>(List.of(
+                () -> faults.damageCopies("damage-copies", List.of(faults.victim())),
+                () -> {
+                    faults.damageCopies("damage-all-copies", faults.allNodes());
+                    faults.awaitFullyReplicated();
+                },
+                () -> faults.kill("kill", List.of(faults.victim()), random.nextLong(2000, 10_000)),
+                () -> faults.pause(faults.victim(), random.nextLong(2000, 10_000))));
     }
 
     /** The gaps are short enough that many faults strike during the recovery from the last. */
