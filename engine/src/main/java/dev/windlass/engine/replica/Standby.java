@@ -112,6 +112,10 @@ final class Standby {
         } else if (!takingOver) {
             caughtUp = replica.followOnDisk(journal);
         }
+        if (takingOver && replica.memory().isEmpty()) {
+            // A cluster that is behind is always near a close, and may need this very handover to catch up.
+            upkeep.run(() -> loadIntoMemory(journal, published));
+        }
         if (wantsImage(journal, published)
                 || belongsInMemory(journal) != replica.memory().isPresent()) {
             upkeep.offer(() -> rearrange(journal, published));
@@ -121,9 +125,7 @@ final class Standby {
     private void rearrange(JournalView journal, long published) {
         boolean wantsImage = wantsImage(journal, published);
         if (replica.memory().isEmpty() && (wantsImage || belongsInMemory(journal))) {
-            caughtUp = false;
-            replica.followInMemory(journal, published);
-            caughtUp = true;
+            loadIntoMemory(journal, published);
         }
         if (wantsImage) {
             replica.writeImageWithRoomForTail();
@@ -131,6 +133,12 @@ final class Standby {
         if (!belongsInMemory(journal)) {
             replica.unloadAndWait();
         }
+    }
+
+    private void loadIntoMemory(JournalView journal, long published) {
+        caughtUp = false;
+        replica.followInMemory(journal, published);
+        caughtUp = true;
     }
 
     /** An image is made from the state in memory, so it takes room there for a while. */
