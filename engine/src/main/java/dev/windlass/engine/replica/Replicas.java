@@ -60,9 +60,10 @@ public final class Replicas {
         return replicaOf(partition);
     }
 
-    /** Comes when a partition's owner has been stopped, which unloads the replica. */
+    /** Comes when a partition's owner has been stopped. That unloads the replica itself only if it had got hold of it. */
     public void disown(int partition) {
         owned.remove(partition);
+        whenIdle(partition, Replica::unload);
     }
 
     /** Unloads as many standbys as it takes to restore the partitions that have just been {@linkplain #own taken}. */

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,7 +52,7 @@ final class Bench implements Ledgers.Reader {
     long millisPerLookAtTheClock;
 
     private final List<byte[]> entries = new ArrayList<>();
-    private final NodeContext node;
+    final NodeContext node;
     private Replica replica;
     private long millis;
 
@@ -70,7 +71,13 @@ final class Bench implements Ledgers.Reader {
                 standIn(
                         Disk.class,
                         null,
-                        Map.of("folderOf", () -> folder, "space", () -> new Disk.Space(0, 1 << 30, 0))),
+                        Map.of(
+                                "folderOf",
+                                () -> folder,
+                                "space",
+                                () -> new Disk.Space(0, 1 << 30, 0),
+                                "partitionsAtStart",
+                                Set::of)),
                 () -> Lineup.of(1));
         EngineSettings settings = EngineSettings.of(1, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
         node = NodeContext.create(0, settings, Tuning.defaults(), JOB, platform);
