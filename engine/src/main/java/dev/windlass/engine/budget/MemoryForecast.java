@@ -8,8 +8,11 @@ public final class MemoryForecast {
     /** The rest is for forecasts that were too low, and for the pages that a window holds until they are spilled. */
     public static final double LIMIT_SHARE = 0.9;
 
-    /** A link of 24 bytes between two new accounts takes 70 bytes of pages for good, and as many until they are spilled. */
-    private static final int PAGE_BYTES_PER_INPUT_BYTE = 6;
+    /**
+     * A link of 24 bytes between two new accounts takes about 80 bytes of pages for good. Its history is not counted, since that
+     * is spilled every second, however much input is waiting.
+     */
+    private static final int PAGE_BYTES_PER_INPUT_BYTE = 4;
 
     private MemoryForecast() {}
 

@@ -13,6 +13,8 @@ public final class Credit {
     /** Longer than a client waits before it tries again. */
     private static final long WANT_LASTS_MILLIS = 5_000;
 
+    private static final int BACKLOG_PER_FREE_BYTE = 3;
+
     private final NodeContext node;
     private final Outstanding outstanding;
     private final Timeout sinceRefusal;
@@ -40,6 +42,11 @@ public final class Credit {
         return sinceRefusal.isWithin(WANT_LASTS_MILLIS) ? refusedBytes : 0;
     }
 
+    /** Counts input that a restored partition has brought, of which the last allowance knew nothing. */
+    public void inherit(long bytes) {
+        admittedBytes += bytes;
+    }
+
     void spend(long bytes) {
         admittedBytes += bytes;
         sinceRefusal.stop();
@@ -52,25 +59,34 @@ public final class Credit {
 
     /**
      * Throws unless there is allowance for a batch. The last one may exceed this node's share if the cluster has room for it, since no share
-     * might ever be large enough. Later windows cannot run yet, so they leave as much room as they take.
+     * might ever be large enough.
      */
     void require(String key, long window, long bytes, long backlogBytes) {
-        boolean later =
-                window != Refusals.NONE && window > node.view().progress().firstOpen();
-        long keptFreeBytes = later ? backlogBytes : 0;
         if (allowance == null
-                || (admittedBytes + keptFreeBytes < allowance.untilBytes() && bytes <= allowance.clusterBytes())) {
+                || (admittedBytes + keptFreeBytes(window, bytes, backlogBytes) < allowance.untilBytes()
+                        && bytes <= allowance.clusterBytes())) {
             return;
         }
         refusedBytes = bytes;
         sinceRefusal.restart();
-        // A window would gain nothing by waiting for a batch that does not fit.
-        outstanding.noteRefused(key, shortage().isPresent() ? Refusals.NONE : window, 0);
+        outstanding.noteRefused(key, window, bytes);
         throw new EngineException(
                 EngineException.Reason.OVERLOADED,
                 shortage()
                         .map(Room::refusal)
                         .orElse("Node " + node.id()
                                 + " takes more input once it is known how much room the last needs"));
+    }
+
+    /**
+     * Input for a later window cannot run yet, and so gives no room back. It leaves some for the next window, which passes use
+     * over and over, and for the batches of earlier windows that were turned away.
+     */
+    private long keptFreeBytes(long window, long bytes, long backlogBytes) {
+        if (window == Refusals.NONE || window <= node.view().progress().firstOpen()) {
+            return 0;
+        }
+        return Math.max(Math.min(bytes, backlogBytes), backlogBytes / BACKLOG_PER_FREE_BYTE)
+                + outstanding.refusedBytesBefore(window);
     }
 }

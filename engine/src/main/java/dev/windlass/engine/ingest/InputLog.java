@@ -211,7 +211,7 @@ public final class InputLog implements AutoCloseable {
         decisions.close();
     }
 
-    long backlogBytes() {
+    public long backlogBytes() {
         return backlog.bytes() + inFlightBytes;
     }
 

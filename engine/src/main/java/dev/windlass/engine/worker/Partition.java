@@ -113,6 +113,7 @@ final class Partition {
             InputLog restored = new InputLog(node, journal, shared.admission(), this::noteInput);
             restored.restore(number);
             restored.dropPublished();
+            shared.admission().credit().inherit(restored.backlogBytes());
             preparer = new Preparer(node, number, restored);
             return restored;
         });

@@ -20,7 +20,7 @@ class ForecastTest {
         Map<Integer, Usage> live = nodes(5, _ -> usage(0, 0, 0, 0));
 
         assertThat(memoryNeed(layout(5, MIB), live, 0)).isEqualTo(10 * MIB);
-        assertThat(memoryNeed(layout(5, MIB), live, 4 * MIB)).isEqualTo(16 * MIB);
+        assertThat(memoryNeed(layout(5, MIB), live, 4 * MIB)).isEqualTo(14 * MIB);
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.world.Machine;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -126,7 +127,7 @@ class BudgetTest {
     }
 
     @Test
-    void windowsOnTheWallClockAreNotHeldForWritesThatWillNotFit() {
+    void windowsOnTheWallClockWaitForAShortageUpToTheBoundAndNoLonger() {
         s.clock = ClockMode.WALL;
         s.run(() -> {
             restartWithPages(s.cluster.nodes(), PAGE_BYTES / 4);
@@ -140,10 +141,14 @@ class BudgetTest {
             });
             awaitShortage(Resource.MEMORY);
 
-            for (int look = 0; look < 20; look++) {
+            LongSummaryStatistics windowsBehind = new LongSummaryStatistics();
+            for (int look = 0; look < 150; look++) {
                 s.world.sleep(1_000);
-                assertThat(now() / s.windowMillis - status().published()).isLessThanOrEqualTo(4);
+                windowsBehind.accept(now() / s.windowMillis - status().published());
             }
+
+            assertThat(windowsBehind.getMax()).isBetween(60L, 64L);
+            assertThat(windowsBehind.getMin()).isLessThanOrEqualTo(4);
         });
     }
 

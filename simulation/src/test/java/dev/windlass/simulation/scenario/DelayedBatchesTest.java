@@ -28,6 +28,16 @@ class DelayedBatchesTest {
     /** A hundredth of 256 MB, for batches of a hundredth of 25,000 links. */
     private static final long SMALL_MEMORY_BYTES = (256 << 20) / 100;
 
+    /** A hundredth of what {@code --memory 400m} gives the heap, and of what it gives the pages. */
+    private static final long LEAST_HEAP_BYTES = (114 << 20) / 100;
+
+    private static final long LEAST_PAGE_BYTES = (60 << 20) / 100;
+
+    /** Enough for the state, but not for what one batch might become. */
+    private static final long TOO_FEW_PAGE_BYTES = 8_000;
+
+    private static final long TOO_FEW_DISK_BYTES = 20_000;
+
     private static final int BATCH_RECORDS = 250;
 
     private long lateRecords;
@@ -61,6 +71,56 @@ class DelayedBatchesTest {
             s.clients.writer().refuseUnread(unread);
             s.world.after(5_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 20_000)));
             produce(s, 83, 90_000);
+
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    /** The state is tiny, but the pages could not hold what the queue would become if all its keys were new. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aQueueDrainsIntoNodesWithFewPages(int seed) {
+        Scenario s = smallNodes(seed);
+        s.memoryBytes = LEAST_HEAP_BYTES;
+        s.run(() -> {
+            restartWithPages(s, LEAST_PAGE_BYTES);
+            s.clients.awaitHealth();
+            s.world.after(5_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 20_000)));
+            produce(s, 83, 90_000);
+
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aShortageOfDiskThatEndsWithinTheBoundMakesNoRecordLate(int seed) {
+        Scenario s = onWallClock(seed);
+        s.run(() -> {
+            setDiskBytes(s, TOO_FEW_DISK_BYTES);
+            s.world.sleep(1_000);
+            CompletableFuture<Void> producer = s.world.fork(() -> produce(s, 200, 40_000));
+            s.world.sleep(30_000);
+            assertThat(s.clients.status().blockedBy()).contains("short of disk");
+            setDiskBytes(s, 1 << 30);
+            producer.join();
+
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aShortageOfMemoryThatEndsWithinTheBoundMakesNoRecordLate(int seed) {
+        Scenario s = onWallClock(seed);
+        s.run(() -> {
+            restartWithPages(s, TOO_FEW_PAGE_BYTES);
+            s.clients.awaitHealth();
+            CompletableFuture<Void> producer = s.world.fork(() -> produce(s, 200, 40_000));
+            s.world.sleep(30_000);
+            assertThat(s.clients.status().blockedBy()).contains("short of memory");
+            restartWithPages(s, 1 << 30);
+            producer.join();
 
             assertNoneIsLateAndWindowsCatchUp(s);
         });
@@ -209,6 +269,18 @@ class DelayedBatchesTest {
         s.clock = ClockMode.WALL;
         s.workload = new Sums(40, 1, 2, false);
         return s;
+    }
+
+    /** A simulated client notices a broken connection only by its time-out, so the nodes stay down for longer than that. */
+    private static void restartWithPages(Scenario s, long bytes) {
+        s.cluster.nodes().forEach(s.cluster::crash);
+        s.world.sleep(5_000);
+        s.cluster.setPageBytes(bytes);
+        s.cluster.nodes().forEach(s.cluster::start);
+    }
+
+    private static void setDiskBytes(Scenario s, long bytes) {
+        s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, bytes));
     }
 
     private static Scenario smallNodes(int seed) {
