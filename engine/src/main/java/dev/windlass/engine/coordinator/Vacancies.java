@@ -164,7 +164,9 @@ final class Vacancies {
             return 2 * staggerMillis - unchanged.elapsed();
         }
         long overdueMillis = unchanged.elapsed() - TAKEOVER_MILLIS * patience() - staggerMillis;
-        long allowedMillis = sincePulse.isWithin(REWRITE_MILLIS) ? REWRITE_MILLIS : WATCH_MILLIS;
+        // In a starved cluster, a coordinator without a pulse is more likely paused than dead.
+        boolean mayBeAlive = sincePulse.isWithin(REWRITE_MILLIS) || patience() > 1;
+        long allowedMillis = mayBeAlive ? REWRITE_MILLIS * patience() : WATCH_MILLIS;
         // A store that keeps failing must not keep a dead coordinator in office.
         long rewriteMillis = Math.min(allowedMillis - storeUp.elapsed(), 3 * TAKEOVER_MILLIS - overdueMillis);
         return Math.max(-overdueMillis, rewriteMillis);

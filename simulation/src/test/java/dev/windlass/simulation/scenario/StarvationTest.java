@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.simulation.world.NodeProcess;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster whose nodes all lack CPU is slow but stable, and one without that lack notices a failure at once. */
 class StarvationTest {
@@ -54,6 +57,38 @@ class StarvationTest {
         });
     }
 
+    /** The others' pause takes the metadata store out, and the coordinator's own outlasts it by 2 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aStarvedCoordinatorKeepsItsOfficeIfItIsPausedAsTheStoreReturns(int seed) {
+        Scenario s = new Scenario(seed);
+        s.run(() -> {
+            int coordinator = s.clients.status().coordinator();
+            List<NodeProcess> others = IntStream.rangeClosed(1, 3)
+                    .mapToObj(step -> s.cluster.process((coordinator + step) % s.nodes))
+                    .toList();
+            // Three silences teach the coordinator that the cluster is starved. The store may fail over meanwhile.
+            for (NodeProcess other : others) {
+                pause(s, other, 4_000);
+                s.world.sleep(5_000);
+            }
+            int starvedCoordinator = statusOfCoordinator(s).coordinator();
+
+            IntStream.rangeClosed(1, 3)
+                    .forEach(step -> pause(s, s.cluster.process((starvedCoordinator + step) % s.nodes), 7_000));
+            s.world.sleep(6_500);
+            pause(s, s.cluster.process(starvedCoordinator), 2_500);
+            s.world.sleep(10_000);
+
+            assertThat(statusOfCoordinator(s).coordinator()).isEqualTo(starvedCoordinator);
+        });
+    }
+
+    private static void pause(Scenario s, NodeProcess process, int millis) {
+        process.pause();
+        s.world.after(millis * 1_000L, process::resume);
+    }
+
     /** Pauses a node for 2 to 4 s, about every 13 s. */
     private void starve(Scenario s, NodeProcess process) {
         s.world.sleep(s.world.random().nextInt(20_000));
@@ -88,8 +123,7 @@ class StarvationTest {
 
     private static void assertPauseIsNoticed(Scenario s, int node, int pauseMillis) {
         int coordinator = s.clients.status().coordinator();
-        s.cluster.process(node).pause();
-        s.world.after(pauseMillis * 1_000L, s.cluster.process(node)::resume);
+        pause(s, s.cluster.process(node), pauseMillis);
         s.world.sleep(NOTICE_MILLIS);
         assertThat(s.clients
                         .reader()
