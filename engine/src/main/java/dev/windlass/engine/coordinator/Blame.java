@@ -56,7 +56,11 @@ final class Blame {
         EnumSet.allOf(Lack.class).forEach(lack -> tolerances.put(lack, lack.newTolerance(roster::round)));
     }
 
-    /** {@code windowsWait} says that a window is being run, or is due and not published. Only then does slowness matter. */
+    /**
+     * Slowness matters only while windows or reads wait.
+     *
+     * @param windowsWait whether a window is being run, or is due and not published
+     */
     void startRound(Plan plan, boolean windowsWait) {
         Map<Integer, Report> live = new HashMap<>();
         roster.nodes().forEach(node -> roster.live(node).ifPresent(report -> live.put(node, report)));
@@ -76,15 +80,15 @@ final class Blame {
                         case CPU -> slowNodes(live);
                     });
         }
-        for (int node : live.keySet()) {
+        live.forEach((node, report) -> {
             Set<Lack> lacks = EnumSet.allOf(Lack.class);
             lacks.removeIf(lack -> !blamed.getOrDefault(lack, Set.of()).contains(node));
             roster.health(node)
                     .judgeLacks(
                             lacks,
-                            lack -> lack != Lack.CPU || windowsWait,
+                            lack -> lack != Lack.CPU || windowsWait || report.readsWait(),
                             lack -> tolerance(lack, owners.contains(node)));
-        }
+        });
     }
 
     /** Notes the nodes that one plan has dropped. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaving whether its process is about to end, and wants to hand its partitions over first
  * @param standardWorkMillis how long it has lately taken for work that is the same on every node
  * @param trouble why a partition cannot use its journals, or nothing
+ * @param readsWait whether it is in the middle of answering a read
  */
 public record Report(
         long incarnation,
@@ -38,7 +39,8 @@ public record Report(
         Usage usage,
         boolean leaving,
         long standardWorkMillis,
-        String trouble)
+        String trouble,
+        boolean readsWait)
         implements Message {
 
     /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */

@@ -31,6 +31,7 @@ public final class Worker {
     private final Permits soleAttempt;
     private final Signal changed;
     private final Pace pace;
+    private final OwnerDesk desk;
     private @Nullable Attempt attempt;
     private long reportSequence;
     private boolean mayHaveNews;
@@ -49,7 +50,7 @@ public final class Worker {
         this.partitions = new OwnedPartitions(node, changed, this::noteChange);
         node.rpc().serveNotices(Directive.class, this::follow);
         node.rpc().serveAtOnce(Frame.class, this::receive);
-        OwnerDesk.open(
+        this.desk = OwnerDesk.open(
                 node, partitions, () -> attempt != null && attempt.report().ready());
         node.fibers().spawn(this::sendReports);
     }
@@ -164,6 +165,7 @@ public final class Worker {
                 partitions.reportUsage(),
                 leaving,
                 pace.standardWorkMillis(),
-                partitions.trouble());
+                partitions.trouble(),
+                desk.readsWait());
     }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A slow machine loses its work, but only if it alone is slow and windows wait. */
+/** A slow machine loses its work, but only if it alone is slow and windows or reads wait. */
 class SlowNodeTest {
     private static final int SLOWDOWN = 500;
     private static final int WINDOWS = 10;
@@ -53,6 +53,21 @@ class SlowNodeTest {
             s.clients.verify(1);
 
             assertThat(s.clients.status().nodes().get(node).state()).isEqualTo(ClusterStatus.NodeState.EXCLUDED);
+        });
+    }
+
+    /** The window's input is in so many ledgers that the slow node cannot read it within a call's time. */
+    @Test
+    void aSlowNodeIsDroppedWhenOnlyReadsWaitForIt() {
+        s.tuning = s.tuning.withSegmentBytes(1);
+        s.run(() -> {
+            for (int batch = 0; batch < 100; batch++) {
+                s.submit(0, 5);
+            }
+            s.clients.publish(0);
+            machine((s.clients.status().coordinator() + 1) % s.nodes).setSlowdown(SLOWDOWN);
+
+            s.clients.readWhole(0);
         });
     }
 
