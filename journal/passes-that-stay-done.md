@@ -89,6 +89,18 @@ A cut of a pass stores how many records it had taken, and a resumed pass takes e
 in it. That is safe because the control record drops its cut with each finished pass, and the next pass starts only after that write if there was a
 cut. Otherwise it could replace a cut that the stored record still names.
 
+Passes of 128 bytes that were cut at every superstep made some of the simulation's seeds miss its limit on progress. At first we cut such passes
+less often in the simulation. That hid what a cut costs, and other seeds still failed. A cut took about 25 simulated ms, and over half of each pass.
+
+| Change | Seeds that fell behind |
+|---|---|
+| None | 3 of 4,000 |
+| Old cuts are deleted by the regular tidying, and a cut is recorded while the next is written | 3 of 10,000 |
+| A cut's small parts are also encoded in one trip to a compute thread, and not in one each | none of 10,000 |
+
+We had blamed the stores, but the trips were as large a cost. A cut now takes about 12 ms. Not cutting small passes would have left
+their cuts untested. Listing a small draft in the manifest only once it is whole would save one more write, but a stray could then hold data. Neither is built.
+
 ## Results
 
 | Five nodes, one killed, then the window closed | Before | After |

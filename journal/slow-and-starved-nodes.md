@@ -19,6 +19,10 @@ I have not tried it on a real throttled machine.
 My first version passed the 3,000 seeds and still let slow nodes back in, which only the scenario showed. It judged once
 a round, so a node counted as fast for a new coordinator, and again after every moment of silence.
 
+Slowness at first counted only while windows waited. One seed in 10,000 then had a slow owner in an idle cluster. Its read of a
+window's input from many small ledgers outlasted every call, and it was never dropped. Opening ledgers ahead would at best have
+halved that time. So a node now reports whether it is answering a read, and that counts like a waiting window.
+
 ## Requests stuck in a silent node
 
 At a grace of 1 s, a request in a paused node was retried after its window had closed. I first meant to hold windows until
@@ -54,6 +58,26 @@ coordinator's own pauses gave 9, and a longer memory and the returning predecess
 
 The wait for a takeover is stretched, but not the lease itself, nor the 4.5 s after which a minority stops acknowledging.
 So while one metadata write takes over 1.5 s, reads get 503.
+
+### Other seeds
+
+The test allows two plans after 20 s of learning. With five nodes, both clocks and 120 other seeds, 0.2.0 exceeds that in 15 of 240 runs.
+With standbys and quicker takeovers it was 15 of the first 120 runs, against 8. We found two causes.
+
+After an outage of the metadata store, a coordinator that answered no ping got only 200 ms to write, even in a starved cluster. That
+time now grows with the patience, which left 10 of those 120 runs, and 25 of 240.
+
+The rest is mostly the price of handovers. A node that returns takes two plans, one to join and one to be handed its partitions. These
+are the totals of 240 runs, from 20 s to 70 s:
+
+| Plans | 0.2.0 | Now |
+|---|---|---|
+| with fewer members | 34 | 46 |
+| with more members | 90 | 110 |
+| with as many as before | 24 | 157 |
+
+Loading a node's partitions before it joins would make one plan of the two. Not built. Putting handovers off while the cluster is starved would
+leave nodes idle just when their cores are needed.
 
 ## 16 real nodes on two cores
 
