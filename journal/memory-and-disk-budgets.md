@@ -53,8 +53,7 @@ Standbys do not count. They unload when their node is given partitions, and load
 A flag that says "full" arrives up to a round late, and a round of input can be all of a small node's pages. So the coordinator
 shares out the room that is left, as a limit on each process's count of admitted bytes, like TCP's window.
 
-Input that has not run counts six times: a link of 24 bytes can make two accounts of 35, and as much history until that is
-spilled. Learning the factor was rejected, since a stream of repeats would teach it zero just before a burst of new accounts.
+Input that has not run counts four times: a link of 24 bytes can make two accounts of 40. Learning the factor was rejected, since a stream of repeats would teach it zero just before a burst of new accounts.
 The price is that room comes back when input has run. So a refusal starts a pass, and is called a shortage only if nothing is
 pending, or no pass has ended for three seconds. The first design named the resource at every refusal, and would have called an empty
 cluster of 400 MB nodes full. A plain three seconds was wrong too: batches of 6 MB took eight to run in small passes, and meanwhile
@@ -64,9 +63,43 @@ Known gaps:
 
 - A node may exceed its share by one batch, or a batch of 16 MiB could never enter a small cluster. If all nodes do so at once,
   the excess comes out of the reserve.
-- A job whose state grows by more than six times its input can outrun the forecast. The pool does not refuse, so that node exceeds
+- A job whose state grows by more than four times its input can outrun the forecast. The pool does not refuse, so that node exceeds
   its bound.
-- Windows do not wait for batches that are refused for a shortage, which may last for days. Those links are late afterwards.
+- History is not forecast. It is spilled every second, and until then comes out of the last tenth and the reserve.
+
+## The forecast kept a queue from draining
+
+Three nodes of `400m` got 300,000 links a second among few accounts, in 2 s windows, and were all down for 20 s. Before the budget the
+queue drained. With it a window took 3.5 s, and one run had 775,000 late links. In simulation, at a hundredth of the size, two thirds of
+all records were late. There were four causes:
+
+| Cause | Now |
+|---|---|
+| Input counted six times, history included, and later windows could take half of the room. That was 10 MB, and a window is 14. | Four times, and they leave only what the next window could not borrow. |
+| The allowance gave room to whichever retry came first. | Earliest windows first, as for the heap. |
+| A refusal for a shortage held no window, since a shortage may last for days. But one that was over in seconds also lost links. | It holds like any other, for 60 s at most. A full cluster whose clients keep retrying publishes once a minute. |
+| Input for later windows could fill the forecast, and then the next window could never be completed. | The next window's forecast leaves that input out. |
+
+The last was found only after the other three were mended. The first window's state took 17 of a node's 53 MiB, and for 7 s the need stood
+at 67. That run went on only because the window still had input to run. Keeping a fixed share free does not help, since state can
+grow by more than any share. Whether later input is harmless shows only when it runs, so something must be risked:
+
+| Option | Against it |
+|---|---|
+| Wait, and close at the bound | Timely links are late in a cluster that is a third full. |
+| Leave later input out, with no other limit | If it is all new accounts, a node exceeds its memory. |
+| Learn the factor | As above. Not built. |
+| Leave it out, as far as all input at its worst fits into the nodes that are up | Chosen. It risks the reserve for a lost node, and never a node. |
+
+| While the queue drains, one run each at a load average of 75 to 110 | Seconds for a window of 2 s |
+|---|---|
+| Before | 3.5 |
+| With the first three mended | 2.4 |
+| With all four | 1.6 |
+| The same heap with 540 MiB of pages, where the heap is the limit | 1.6 |
+
+A wrong guess: the need of 67 MiB was first put down to allowances that were granted before the restored input was known. Printing the
+backlog beside it showed that it was state. Restored input is charged to the allowance all the same.
 
 ## Plans that do not fit
 

@@ -10,10 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param clusterBytes how much more input the whole cluster has room for
  * @param shortage what writes are being refused for, if anything
  * @param diskIsScarce whether freeing deleted ledgers is worth copying much that is still needed
+ * @param nextUntilBytes like {@code untilBytes}, for the next window to close, which may have more
+ * @param nextClusterBytes like {@code clusterBytes}, for that window
  */
 public record Allowance(
         long incarnation,
         long untilBytes,
         long clusterBytes,
         @Nullable Room shortage,
-        boolean diskIsScarce) {}
+        boolean diskIsScarce,
+        long nextUntilBytes,
+        long nextClusterBytes) {}

@@ -42,6 +42,11 @@ public final class Layout {
         return (double) Math.max(counts.getOrDefault(node, 0), mostAfterLoss) / footprints.size();
     }
 
+    /** Returns the share of all partitions that a worker has now. */
+    double presentShareOf(int node) {
+        return (double) counts.getOrDefault(node, 0) / footprints.size();
+    }
+
     long largest(ToLongFunction<Footprint> bytes) {
         return footprints.stream().mapToLong(bytes).max().orElse(0);
     }

@@ -2,6 +2,7 @@ package dev.windlass.engine.budget;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Forecasts the pages that each worker needs. Partitions are spread by their number, so the fullest node decides. */
 public final class MemoryForecast {
@@ -29,6 +30,26 @@ public final class MemoryForecast {
                                 (long) (usage.pageCapacityBytes() * LIMIT_SHARE)))
                         .stream())
                 .map(room -> Forecast.of(room, pendingBytes, PAGE_BYTES_PER_INPUT_BYTE * layout.shareOf(room.node())))
+                .reduce(Forecast::orTighter);
+    }
+
+    /**
+     * Returns the forecast for the next window to close. Later windows show what they really need only after it, so their input
+     * must not keep it out. At worst they then use up the reserve for a lost node, but they still fit where they are.
+     */
+    public static Optional<Forecast> forNextWindow(
+            Layout layout, Map<Integer, Usage> live, long pendingBytes, long laterBytes) {
+        Map<Integer, Long> owned = layout.owned(Footprint::pageBytes);
+        Stream<Forecast> withoutLoss = live.entrySet().stream()
+                .filter(node -> owned.containsKey(node.getKey()))
+                .map(node -> new Room(
+                        Resource.MEMORY,
+                        node.getKey(),
+                        owned.getOrDefault(node.getKey(), 0L),
+                        node.getValue().pageCapacityBytes()))
+                .map(room -> Forecast.of(
+                        room, pendingBytes, PAGE_BYTES_PER_INPUT_BYTE * layout.presentShareOf(room.node())));
+        return Stream.concat(of(layout, live, pendingBytes - laterBytes).stream(), withoutLoss)
                 .reduce(Forecast::orTighter);
     }
 }

@@ -93,9 +93,9 @@ final class Budget {
                 .map(room -> new Forecast(room, 0))
                 .or(() -> MemoryForecast.of(layout, live, pendingBytes))
                 .ifPresent(memory -> forecasts.put(Resource.MEMORY, memory));
-        forecasts.put(
-                Resource.DISK,
-                DiskForecast.of(layout, live, live.size() == roster.lineup().count(), pendingBytes));
+        Forecast disk =
+                DiskForecast.of(layout, live, live.size() == roster.lineup().count(), pendingBytes);
+        forecasts.put(Resource.DISK, disk);
         Forecast tightest =
                 forecasts.values().stream().reduce(Forecast::orTighter).orElseThrow();
         starved.runWhile(
@@ -103,7 +103,13 @@ final class Budget {
         boolean settled =
                 pendingBytes == 0 || (starved.hasReached(SETTLE_MILLIS) && !sinceProgress.isWithin(SETTLE_MILLIS));
         shortage = starved.isRunning() && settled ? tightest.room() : null;
-        shareOut(tightest, reports, plan);
+        long laterBytes = live.values().stream().mapToLong(Usage::laterBytes).sum();
+        Forecast nextWindow = overload != null
+                ? tightest
+                : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes)
+                        .map(disk::orTighter)
+                        .orElse(disk);
+        shareOut(tightest, nextWindow, reports, plan);
         log();
     }
 
@@ -150,8 +156,9 @@ final class Budget {
                 .ifPresent(least -> footprints.setToleranceBytes(least / CAPACITY_PER_TOLERATED_BYTE / partitionsEach));
     }
 
-    private void shareOut(Forecast tightest, Map<Integer, Report> reports, Plan plan) {
+    private void shareOut(Forecast tightest, Forecast nextWindow, Map<Integer, Report> reports, Plan plan) {
         long shareBytes = Math.ceilDiv(tightest.inputBytes(), plan.ownerNodes().length);
+        long nextShareBytes = Math.ceilDiv(nextWindow.inputBytes(), plan.ownerNodes().length);
         boolean diskIsScarce =
                 rooms().stream().anyMatch(room -> room.resource() == Resource.DISK && room.deservesWarning());
         reports.forEach((node, report) -> allowances.put(
@@ -161,7 +168,9 @@ final class Budget {
                         report.usage().admittedBytes() + shareBytes,
                         tightest.inputBytes(),
                         shortage,
-                        diskIsScarce)));
+                        diskIsScarce,
+                        report.usage().admittedBytes() + nextShareBytes,
+                        nextWindow.inputBytes())));
     }
 
     private void log() {

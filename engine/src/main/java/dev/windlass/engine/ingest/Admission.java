@@ -47,6 +47,12 @@ public final class Admission {
         return sum(InputLog::backlogBytes);
     }
 
+    /** Returns how much of the backlog cannot run before the first open window has closed. */
+    public long laterBytes() {
+        long firstOpen = node.view().progress().firstOpen();
+        return sum(log -> log.backlog().bytesAfter(firstOpen));
+    }
+
     /** Tells whether the first open window has as much input waiting here as a pass can take. */
     public boolean holdsFullPass() {
         long firstOpen = node.view().progress().firstOpen();

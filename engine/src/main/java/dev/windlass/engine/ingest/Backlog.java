@@ -155,6 +155,15 @@ public final class Backlog {
         return bytes;
     }
 
+    /** Returns what the windows after the given one take. All bundles count as such. */
+    long bytesAfter(long window) {
+        long after = bytes;
+        for (WindowInput input : windows.headMap(window, true).values()) {
+            after -= input.bytes;
+        }
+        return after;
+    }
+
     /** Returns what a window's rows take in memory. */
     long bytes(long window) {
         WindowInput input = windows.get(window);

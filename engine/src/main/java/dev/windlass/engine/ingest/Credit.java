@@ -62,9 +62,7 @@ public final class Credit {
      * might ever be large enough.
      */
     void require(String key, long window, long bytes, long backlogBytes) {
-        if (allowance == null
-                || (admittedBytes + keptFreeBytes(window, bytes, backlogBytes) < allowance.untilBytes()
-                        && bytes <= allowance.clusterBytes())) {
+        if (allowance == null || allows(allowance, window, bytes, backlogBytes)) {
             return;
         }
         refusedBytes = bytes;
@@ -78,15 +76,19 @@ public final class Credit {
                                 + " takes more input once it is known how much room the last needs"));
     }
 
-    /**
-     * Input for a later window cannot run yet, and so gives no room back. It leaves some for the next window, which passes use
-     * over and over, and for the batches of earlier windows that were turned away.
-     */
-    private long keptFreeBytes(long window, long bytes, long backlogBytes) {
-        if (window == Refusals.NONE || window <= node.view().progress().firstOpen()) {
-            return 0;
+    private boolean allows(Allowance granted, long window, long bytes, long backlogBytes) {
+        if (window == Refusals.NONE) {
+            return admittedBytes < granted.untilBytes();
         }
-        return Math.max(Math.min(bytes, backlogBytes), backlogBytes / BACKLOG_PER_FREE_BYTE)
-                + outstanding.refusedBytesBefore(window);
+        if (window <= node.view().progress().firstOpen()) {
+            return admittedBytes < granted.nextUntilBytes() && bytes <= granted.nextClusterBytes();
+        }
+        // Input for a later window cannot run yet, and so gives no room back. It leaves some for the batches of earlier
+        // windows that were turned away, and for the next window, whose passes use it over and over.
+        long promisedBytes = admittedBytes + outstanding.refusedBytesBefore(window);
+        long forPassesBytes = Math.max(Math.min(bytes, backlogBytes), backlogBytes / BACKLOG_PER_FREE_BYTE);
+        return promisedBytes < granted.untilBytes()
+                && promisedBytes + forPassesBytes < granted.nextUntilBytes()
+                && bytes <= granted.clusterBytes();
     }
 }

@@ -156,7 +156,8 @@ final class OwnedPartitions {
                 replicas.cacheBytes(),
                 admission.credit().admittedBytes(),
                 admission.backlogBytes(),
-                admission.credit().wantedBytes());
+                admission.credit().wantedBytes(),
+                admission.laterBytes());
     }
 
     private List<InputLog> inputLogs() {

@@ -1,6 +1,7 @@
 package dev.windlass.engine.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.windlass.engine.platform.Disk;
 import java.util.List;
@@ -41,6 +42,15 @@ class ForecastTest {
     }
 
     @Test
+    void theNextWindowMayUseTheRoomOfLaterOnesAsFarAsTheNodesCouldHoldBoth() {
+        Map<Integer, Usage> live = nodes(5, _ -> usage(0, 0, 0, 0));
+
+        assertThat(nextWindowInput(live, 80 * MIB, 0)).isZero();
+        assertThat(nextWindowInput(live, 80 * MIB, 80 * MIB)).isCloseTo(35 * MIB, within(1L));
+        assertThat(nextWindowInput(live, 115 * MIB, 115 * MIB)).isZero();
+    }
+
+    @Test
     void disksAreFullOnceTheOthersCouldNotTakeALostNodesCopies() {
         assertThat(diskInput(node -> usage(node, 350, 650, 0))).isPositive();
         assertThat(diskInput(node -> usage(node, 280, 720, 0))).isZero();
@@ -71,6 +81,12 @@ class ForecastTest {
                 .neededBytes();
     }
 
+    private static long nextWindowInput(Map<Integer, Usage> live, long pendingBytes, long laterBytes) {
+        return MemoryForecast.forNextWindow(layout(5, MIB), live, pendingBytes, laterBytes)
+                .orElseThrow()
+                .inputBytes();
+    }
+
     private static long diskInput(IntFunction<Usage> usage) {
         return DiskForecast.of(layout(5, 0), nodes(5, usage), true, 0).inputBytes();
     }
@@ -97,6 +113,13 @@ class ForecastTest {
 
     private static Usage usage(long device, long freeMib, long ledgerMib, long cacheMib) {
         return new Usage(
-                100 * MIB, List.of(), new Disk.Space(device, freeMib * MIB, ledgerMib * MIB), cacheMib * MIB, 0, 0, 0);
+                100 * MIB,
+                List.of(),
+                new Disk.Space(device, freeMib * MIB, ledgerMib * MIB),
+                cacheMib * MIB,
+                0,
+                0,
+                0,
+                0);
     }
 }

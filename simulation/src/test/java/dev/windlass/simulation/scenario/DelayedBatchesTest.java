@@ -3,11 +3,13 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Rows;
+import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +89,32 @@ class DelayedBatchesTest {
             s.clients.awaitHealth();
             s.world.after(5_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 20_000)));
             produce(s, 83, 90_000);
+
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    /** Later windows take the room first. Then the state grows, and leaves none for the rest of the window that they wait for. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void inputOfLaterWindowsDoesNotKeepTheNextOneOut(int seed) {
+        Scenario s = smallNodes(seed);
+        s.workload = new Components(ComponentsJob.DEFAULT, 3_000);
+        s.run(() -> {
+            restartWithPages(s, LEAST_PAGE_BYTES);
+            s.clients.awaitHealth();
+            s.world.sleep(10_000);
+            s.clients.retryAfter(1_000);
+            long next = s.clients.status().firstOpenWindow();
+            List<CompletableFuture<Void>> senders = new ArrayList<>();
+            for (int batch = 0; batch < 100; batch++) {
+                senders.add(send(s, timesIn(s, next + 3)));
+                s.world.sleep(3);
+            }
+            for (int batch = 0; batch < 30; batch++) {
+                senders.add(send(s, timesIn(s, next + 1)));
+            }
+            s.clients.expect("get all verdicts", () -> senders.forEach(CompletableFuture::join));
 
             assertNoneIsLateAndWindowsCatchUp(s);
         });
@@ -303,14 +331,23 @@ class DelayedBatchesTest {
             long[] times = LongStream.range(0, BATCH_RECORDS)
                     .map(record -> now - record * everyMillis / BATCH_RECORDS)
                     .toArray();
-            senders.add(s.world.fork(() -> {
-                Verdict verdict = s.clients.writer().submitAt(times);
-                lateRecords += Arrays.stream(times)
-                        .filter(time -> !verdict.accepts(time))
-                        .count();
-            }));
+            senders.add(send(s, times));
         }
         s.clients.expect("get all verdicts", () -> senders.forEach(CompletableFuture::join));
+    }
+
+    private CompletableFuture<Void> send(Scenario s, long[] times) {
+        return s.world.fork(() -> {
+            Verdict verdict = s.clients.writer().submitAt(times);
+            lateRecords +=
+                    Arrays.stream(times).filter(time -> !verdict.accepts(time)).count();
+        });
+    }
+
+    private static long[] timesIn(Scenario s, long window) {
+        long[] times = new long[BATCH_RECORDS];
+        Arrays.fill(times, s.cluster.settings().startOf(window));
+        return times;
     }
 
     private void assertNoneIsLateAndWindowsCatchUp(Scenario s) {
