@@ -24,6 +24,10 @@ None is proof. So the lease is always waited for, but only by what it protects. 
 window, so a successor holds back publishing and nothing else. The claim, the plan, the restore and the loop all run meanwhile. With
 that wait taken out, `DetectionTest` sees a read go back on five seeds of six.
 
+That missed the predecessor's own last commit. It can land, and be shown by the successor, before its writer hears so. One random seed in 10,000
+read the window before from that writer. Keeping the successor silent for the lease would have cost every failover 1.5 s of reads. Instead a
+read waits for the commit that is being written when it arrives.
+
 The network reports only a refusal that follows an established connection. I first meant to report every refusal, which would also
 tell a new coordinator about nodes that died earlier. But a voter whose outgoing connections are all rejected would then depose
 every coordinator in turn.

@@ -64,6 +64,9 @@ final class Coordinator {
     /** Passes that have finished near a close. They go with the next write, so that they do not hold up the commit. */
     private @Nullable Passes unstoredPasses;
 
+    /** The control record's version after the last write that readers can see, which may still be under way. */
+    private int shownVersion = Integer.MIN_VALUE;
+
     private boolean hasNews;
     private long decisions;
     private long wroteAt;
@@ -146,7 +149,7 @@ final class Coordinator {
 
     /** Returns the control record, at a moment when no other coordinator can have published or restored anything. */
     Control readControl() {
-        await(this::holdsLease, NO_LEASE);
+        await(upToDate(), NO_LEASE);
         return cell.value();
     }
 
@@ -186,7 +189,7 @@ final class Coordinator {
     }
 
     ClusterStatus status() {
-        boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
+        boolean leased = decided.await(this::holdsLease, TICK_MILLIS) && decided.await(upToDate(), LEASE_MILLIS);
         ClusterStatus status = diagnose(Diagnosis.ANY_ECHO).status(clusterTime());
         if (!leased) {
             // Which nodes are down matters most just now, and that takes no lease.
@@ -217,6 +220,15 @@ final class Coordinator {
                 .filter(reports ->
                         reports.stream().allMatch(report -> report.input().accepting()))
                 .orElseThrow(() -> EngineException.unavailable("Partitions are being moved or restored"));
+    }
+
+    /**
+     * Returns a test of whether the record is fit to answer a read that arrives now. A commit that is being written may have
+     * landed, and a successor may have shown it. Later commits are not waited for, or a slow store could starve the read.
+     */
+    private BooleanSupplier upToDate() {
+        int needed = shownVersion;
+        return () -> holdsLease() && cell.version() >= needed;
     }
 
     private boolean holdsLease() {
@@ -333,6 +345,9 @@ final class Coordinator {
                 || !Objects.equals(next.origin(), cell.value().origin());
         if (seenByReaders && fibers.now() < soleFrom) {
             fibers.sleep(soleFrom - fibers.now());
+        }
+        if (seenByReaders) {
+            shownVersion = cell.version() + 1;
         }
         long start = fibers.now();
         cell.update(_ -> next.withAliveAt(clusterTime(), wallCloser.calmUntil(next, clusterTime())));

@@ -2,6 +2,7 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.ClockMode;
 import dev.windlass.simulation.world.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,31 @@ class LatestReadTest {
             assertThat(tried).containsExactly(0L, 1L);
             assertThat(answers).containsExactly(1L);
             s.clients.verify(2);
+        });
+    }
+
+    /** Nearly every write is a commit, and the firewall has a successor show one before its writer has heard the answer. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void aCoordinatorThatAwaitsItsCommitDoesNotAnswerFromTheWindowBefore(long seed) {
+        Scenario s = new Scenario(seed);
+        s.clock = ClockMode.WALL;
+        s.windowMillis = 100;
+        s.run(() -> {
+            int coordinator = s.clients.status().coordinator();
+            int witness = (coordinator + 1) % s.nodes;
+            s.cluster.site().topology().machine(coordinator).setSlowdown(200);
+            s.world.sleep(2_000 + s.world.random().nextInt(500));
+
+            s.cluster.site().refuseConnections(s.cluster.nodes(), coordinator);
+            for (int turn = 0; turn < 100; turn++) {
+                s.world.start(() -> s.clients.reader().latest(witness));
+                s.world.start(() -> s.clients.reader().latest(coordinator));
+                s.world.sleep(10);
+            }
+            s.world.sleep(5_000);
+
+            assertThat(s.clients.status().coordinator()).isNotEqualTo(coordinator);
         });
     }
 }
