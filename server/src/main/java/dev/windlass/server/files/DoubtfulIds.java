@@ -16,6 +16,9 @@ final class DoubtfulIds {
                     + "|unknown|missing|blank|empty|not set|not available|object object|true|false|total|grand total")
             .split("\\|", -1));
 
+    /** What pandas writes for a missing time. In any other case it is a name. */
+    private static final String NOT_A_TIME = "NaT";
+
     private static final String WRAPPING = "<>()[]{}\"'-\u2013\u2014?._* ";
     private static final Pattern ERROR_OR_ZEROS = Pattern.compile("#[A-Z/0]+[!?]|#N/A|(0x)?0[-0:]{11,}|0\\.0\\.0\\.0");
 
@@ -31,6 +34,7 @@ final class DoubtfulIds {
     static boolean isPlaceholder(String id) {
         String word = StringUtils.strip(id.substring(id.lastIndexOf(':') + 1), WRAPPING);
         return PLACEHOLDERS.contains(word.toLowerCase(Locale.ROOT))
+                || word.equals(NOT_A_TIME)
                 || ((id.startsWith("#") || id.startsWith("0"))
                         && ERROR_OR_ZEROS.matcher(id).matches());
     }

@@ -198,6 +198,7 @@ class LinkFileTest {
                 "NULL",
                 "None",
                 "nan",
+                "NaT",
                 "NA",
                 "n/a",
                 "#N/A",
