@@ -112,6 +112,11 @@ of a node's memory. At first every new coordinator read them. That put a read be
 Five nodes of 400m now refuse writes at 4.8 million accounts. That is a tenth of what killed 0.2.0, whose 400 MB were heap
 alone. Here 340 of them are the JVM and its heap.
 
+At full size the forecast had a fault that small clusters hid. It took all partitions that a node might yet get to be the largest. A returning
+node has none, so it was charged with the nine largest, and partitions differ by a seventh according to whether their index has just grown. On 25
+machines with 2.18 billion accounts, the need jumped from 88% to 98% whenever a node came back, and writes were refused for about 20 s until it had its
+partitions. Those that make up a node's even share now count as average ones.
+
 ## Disk
 
 Ledgers go to any three nodes with room, so the budget is the sum of all disks. A limit for each node would have let one full

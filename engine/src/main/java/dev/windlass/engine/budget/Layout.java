@@ -60,16 +60,21 @@ public final class Layout {
         return sums;
     }
 
-    /** Returns what the partitions that each worker may yet be given take, if they are the largest. */
+    /**
+     * Returns what the partitions that each worker may yet be given take. A lost node's may be the largest. Those that a new or
+     * returning node lacks for its even share count as average ones, or its return would raise the need.
+     */
     Map<Integer, Long> toCome(ToLongFunction<Footprint> bytes) {
         long[] ascending = footprints.stream().mapToLong(bytes).sorted().toArray();
+        long average = Arrays.stream(ascending).sum() / ascending.length;
+        int beyondEvenShare = mostAfterLoss - ascending.length / workers.size();
         Map<Integer, Long> sums = new HashMap<>();
         for (int node : workers) {
             int further = Math.max(0, mostAfterLoss - counts.getOrDefault(node, 0));
-            sums.put(
-                    node,
-                    Arrays.stream(ascending, ascending.length - further, ascending.length)
-                            .sum());
+            int inherited = Math.min(further, beyondEvenShare);
+            long inheritedBytes = Arrays.stream(ascending, ascending.length - inherited, ascending.length)
+                    .sum();
+            sums.put(node, inheritedBytes + (further - inherited) * average);
         }
         return sums;
     }

@@ -42,6 +42,18 @@ class ForecastTest {
     }
 
     @Test
+    void aNodeThatReturnsWithoutPartitionsDoesNotRaiseTheNeed() {
+        List<Footprint> uneven = IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> new Footprint(partition, partition < PARTITIONS / 2 ? 3 * MIB : MIB, 0))
+                .toList();
+        Map<Integer, Usage> live = nodes(5, _ -> usage(0, 0, 0, 0));
+
+        assertThat(memoryNeed(new Layout(uneven, owners(4), FIVE), live, 0))
+                .isEqualTo(memoryNeed(new Layout(uneven, owners(5), FIVE), live, 0))
+                .isEqualTo(22 * MIB);
+    }
+
+    @Test
     void theNextWindowMayUseTheRoomOfLaterOnesAsFarAsTheNodesCouldHoldBoth() {
         Map<Integer, Usage> live = nodes(5, _ -> usage(0, 0, 0, 0));
 
