@@ -128,3 +128,13 @@ although slowly, since about one fits in a node at a time.
 
 Another collector for small heaps would end the waste in regions, and was not tried. The limits are separate shares and not one account. With those of
 reads and exports they add up to more than the heap, so these runs are evidence and no proof.
+
+## Stragglers taken for a queue
+
+On five local nodes with batches of 20,000 links, a killed worker cost 5.4 to 6.0 s, although the cluster had recovered in half a second. With batches
+of 5,000 it cost 1 s. One batch that straggled in half a second before the close was 5% of the last second's links, so it counted as a queue, and a
+queue may also be stuck in the lost node for a client's time-out of 5 s.
+
+For a node that is merely silent we kept that. A crashed node refuses connections, and holds a request only if its machine then goes silent too. So while all
+silent nodes are known to have crashed, only input that was logged after its window was due counts as a queue. What this gives up is a queue that ends at just
+that moment, and runs into the machine of a crashed node as it shuts down. Our first attempt forgot that a report is up to a round old, and one seed of three showed it.

@@ -64,6 +64,12 @@ final class SilentNodes {
         queues.add(new Queue(now, since));
     }
 
+    /** Tells whether some nodes are silent, and all of them are known to have crashed. */
+    boolean allHaveCrashed() {
+        return !silences.isEmpty()
+                && silences.values().stream().allMatch(silence -> silence.crashedAt() < Long.MAX_VALUE);
+    }
+
     /** Returns the time of the oldest record that may be outstanding, or {@code now}. */
     long outstandingSince(long now) {
         silences.values().removeIf(silence -> now - silence.to() >= Retries.AFTER_REFUSAL_MILLIS);

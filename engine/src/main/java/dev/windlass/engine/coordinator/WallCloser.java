@@ -6,6 +6,7 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.Retries;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -182,7 +183,9 @@ final class WallCloser {
                 .mapToLong(report -> report.input().delayed().firstWindow())
                 .reduce(settings.windowOf(clusterTime - (now - unseenSince)), Math::min);
         long queued = catchingUp ? firstQueued(reports) : Long.MAX_VALUE;
-        if (queued < settings.windowOf(clusterTime - settings.grace().toMillis())) {
+        // What came within its grace may be stragglers. That doubt is worth a wait only for a node that may hold calls.
+        long overdueMillis = silentNodes.allHaveCrashed() ? Retries.NEXT_IN_QUEUE_MILLIS + (now - lastSignOfLife) : 0;
+        if (queued < settings.windowOf(clusterTime - settings.grace().toMillis() - overdueMillis)) {
             silentNodes.noteQueue(now - (clusterTime - settings.startOf(queued)), now);
         }
         return Math.min(first, queued);

@@ -273,6 +273,27 @@ class DelayedBatchesTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void stragglersInTheGraceAreNotTakenForAQueueInACrashedNode(int seed) {
+        Scenario s = onWallClock(seed);
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        s.run(() -> {
+            long window = s.cluster.settings().windowOf(s.clients.watermark().now());
+            long due = s.cluster.settings().startOf(window + 1) + s.grace.toMillis();
+            s.world.sleep(due - 3_000 - s.clients.watermark().now());
+            s.cluster.crash(3);
+            s.world.sleep(2_500);
+            for (int batch = 0; batch < 3; batch++) {
+                s.world.start(() -> s.clients.writer().submitAt(timesIn(s, window)));
+            }
+            s.await("publish", () -> s.clients.reader().latest(0).orElse(0L) >= window);
+
+            assertThat(s.clients.watermark().now() - due).isLessThan(1_500);
+        });
+    }
+
     @Test
     void stragglersInEveryBatchHoldNoWindow() {
         Scenario s = onWallClock(1);
