@@ -62,6 +62,7 @@
               <goal>generate-test</goal>
             </goals>
             <configuration>
+              <skip>${maven.test.skip}</skip>
               <sourceDirectories>src/test/proto</sourceDirectories>
               <outputDescriptorFile>${project.build.testOutputDirectory}/dev/windlass/engine/schema/samples.binpb</outputDescriptorFile>
             </configuration>
