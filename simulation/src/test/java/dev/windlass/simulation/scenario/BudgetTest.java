@@ -11,9 +11,10 @@ import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.world.Machine;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -141,14 +142,14 @@ class BudgetTest {
             });
             awaitShortage(Resource.MEMORY);
 
-            LongSummaryStatistics windowsBehind = new LongSummaryStatistics();
+            List<Long> windowsBehind = new ArrayList<>();
             for (int look = 0; look < 150; look++) {
                 s.world.sleep(1_000);
-                windowsBehind.accept(now() / s.windowMillis - status().published());
+                windowsBehind.add(now() / s.windowMillis - status().published());
             }
 
-            assertThat(windowsBehind.getMax()).isBetween(60L, 64L);
-            assertThat(windowsBehind.getMin()).isLessThanOrEqualTo(4);
+            assertThat(Collections.max(windowsBehind)).isBetween(60L, 64L);
+            assertThat(windowsBehind.stream().dropWhile(behind -> behind < 60)).anyMatch(behind -> behind <= 4);
         });
     }
 
