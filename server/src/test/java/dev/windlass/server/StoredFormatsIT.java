@@ -9,18 +9,26 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens the data folder that each release wrote with {@code scripts/store-sample}. If this fails after a change of format,
- * teach the code to read the old one. A released sample is never written again.
+ * Opens the data folder, and restores the backup, that each release wrote with {@code scripts/store-sample}. If this fails
+ * after a change of format, teach the code to read the old one. A released sample is never written again.
  */
 class StoredFormatsIT {
+    private static final Path RESOURCES = Launch.LAUNCHER.resolveSibling("server/src/test/resources");
+    private static final Set<String> WITHOUT_EARLIEST_LINKS = Set.of("0.1.0.tar.gz", "0.2.0.tar.gz");
+
     static List<Path> samples() throws IOException {
-        return DurableFiles.list(Launch.LAUNCHER.resolveSibling("server/src/test/resources/stored"));
+        return DurableFiles.list(RESOURCES.resolve("stored"));
+    }
+
+    static List<Path> backups() throws IOException {
+        return DurableFiles.list(RESOURCES.resolve("backups/releases"));
     }
 
     @ParameterizedTest
@@ -34,19 +42,43 @@ class StoredFormatsIT {
         try (RunningCluster cluster = RunningCluster.create(directory, 1, "--secure")) {
             checkPublishedWindows(cluster);
             checkLists(cluster);
+            assertThat(cluster.get(0, "/v1/tokens").text()).contains("{\"name\":\"analyst\",\"roles\":[\"read\"]");
             checkOpenWindow(cluster);
-            checkClaimsAboutTime(cluster);
+            checkClaimsAboutTime(
+                    cluster,
+                    !WITHOUT_EARLIEST_LINKS.contains(sample.getFileName().toString()));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("backups")
+    void isRestoredAndGoesOnAfterARestart(Path backup, @TempDir Path directory) throws IOException {
+        RunningCluster restored = RunningCluster.create(directory, 1, "--for-backup", backup.toString());
+        try (restored) {
+            Launch.start(directory, List.of("restore", backup), "--url", "http://127.0.0.1:" + restored.port())
+                    .output();
+        }
+        try (RunningCluster cluster = restored.resume()) {
+            checkLatestWindow(cluster);
+            checkLists(cluster);
+            cluster.send(0, "6", "30,31,300001\n");
+            checkOpenWindow(cluster);
+            checkClaimsAboutTime(cluster, true);
         }
     }
 
     private static void checkPublishedWindows(RunningCluster cluster) {
-        assertThat(cluster.get(0, "/v1/windows/latest").text())
-                .contains("\"window\":4,", "\"links\":2,", "\"accounts\":4006,", "\"components\":3,");
+        checkLatestWindow(cluster);
         cluster.get(0, "/v1/accounts/7?window=0").problem(410, "0");
         assertThat(cluster.get(0, "/v1/accounts/7?window=2").text()).contains("\"label\":\"7\",\"size\":2");
         assertThat(cluster.get(0, "/v1/accounts/7?window=3").text()).contains("\"label\":\"3\",\"size\":3");
         assertThat(cluster.get(0, "/v1/windows/3/links").rowsUnder("src,dst,time,kind"))
                 .containsExactlyInAnyOrder("card:9,3,180000,card", "é,é,180001,");
+    }
+
+    private static void checkLatestWindow(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/windows/latest").text())
+                .contains("\"window\":4,", "\"links\":2,", "\"accounts\":4006,", "\"components\":3,");
         assertThat(cluster.get(0, "/v1/windows/4/merges").rowsUnder("old_label,label,size"))
                 .containsExactlyInAnyOrder("20,3,5", "21,3,5");
         assertThat(cluster.get(0, "/v1/components/1000/members?limit=5000")
@@ -58,7 +90,6 @@ class StoredFormatsIT {
     private static void checkLists(RunningCluster cluster) {
         assertThat(cluster.get(0, "/v1/deny-list").text()).contains("[\"junk\"]");
         assertThat(cluster.get(0, "/v1/watchlists/case").text()).contains("[\"7\"]");
-        assertThat(cluster.get(0, "/v1/tokens").text()).contains("{\"name\":\"analyst\",\"roles\":[\"read\"]");
     }
 
     /** Window 5 held two accepted links when the node was killed. */
@@ -77,10 +108,11 @@ class StoredFormatsIT {
                 .containsExactly("300000", "180000", "1000", "240001", "240000");
     }
 
-    /** The samples' windows kept whichever link of a pair came first. Window 5 is published by this release. */
-    private static void checkClaimsAboutTime(RunningCluster cluster) {
-        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").text()).contains("\"earliest\":false");
-        assertThat(cluster.get(0, "/v1/components/3/history").text()).contains("\"more\":false,\"earliest\":false");
+    /** Early releases kept whichever link of a pair came first. Window 5 is published by this release. */
+    private static void checkClaimsAboutTime(RunningCluster cluster, boolean keptEarliest) {
+        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").text()).contains("\"earliest\":" + keptEarliest);
+        assertThat(cluster.get(0, "/v1/components/3/history").text())
+                .contains("\"more\":false,\"earliest\":" + keptEarliest);
         assertThat(cluster.get(0, "/v1/path?from=30&to=31").text()).contains("\"earliest\":true");
         assertThat(cluster.get(0, "/v1/components/30/history").text()).contains("\"earliest\":true");
     }
