@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Deque;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +69,16 @@ public final class ClusterPlatform implements AutoCloseable {
                     config.self().host(),
                     DiskSpace.of(config.dataDir())::spareBytes,
                     own(DirectorySize.watch(BookKeeperLedgers.directoryOf(config))));
-            this.platform = new Platform(scheduler, network, ledgers, metadata, scratch, pages, disk, known::lineup);
+            this.platform = new Platform(
+                    UUID.fromString(ledgers.clusterName()),
+                    scheduler,
+                    network,
+                    ledgers,
+                    metadata,
+                    scratch,
+                    pages,
+                    disk,
+                    known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;

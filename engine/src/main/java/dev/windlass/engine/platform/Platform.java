@@ -1,10 +1,16 @@
 package dev.windlass.engine.platform;
 
 import dev.windlass.engine.page.PagePool;
+import java.util.UUID;
 import java.util.function.Supplier;
 
-/** One node's view of the world. */
+/**
+ * One node's view of the world.
+ *
+ * @param cluster drawn at random when the cluster was created. One that is restored from a backup has its own.
+ */
 public record Platform(
+        UUID cluster,
         Scheduler scheduler,
         Network network,
         Ledgers ledgers,

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,6 +60,7 @@ final class Bench implements Ledgers.Reader {
     Bench() {
         CompletableFuture<Ledgers.Reader> opened = completedFuture(this);
         Platform platform = new Platform(
+                UUID.randomUUID(),
                 standIn(
                         Scheduler.class,
                         new ThreadScheduler(1),

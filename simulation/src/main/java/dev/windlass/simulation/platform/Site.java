@@ -9,6 +9,7 @@ import dev.windlass.simulation.world.World;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** All that the nodes of one cluster share: machines, a network and the two stores. */
@@ -44,6 +45,7 @@ public final class Site {
 
     public Platform platformFor(NodeProcess process, SimScratch scratch, long pageCapacityBytes) {
         return new Platform(
+                new UUID(0, world.seed()),
                 new SimScheduler(meter, process),
                 new SimNetwork(this, process),
                 new SimLedgers(this, process),

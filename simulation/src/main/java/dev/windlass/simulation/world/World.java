@@ -100,6 +100,10 @@ public final class World {
         return nowMicros / 1_000;
     }
 
+    public long seed() {
+        return seed;
+    }
+
     public RandomGenerator random() {
         return random;
     }
