@@ -6,11 +6,17 @@
   <parent>
     <groupId>dev.windlass</groupId>
     <artifactId>windlass-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
 
   <artifactId>windlass-release</artifactId>
   <description>The release archive.</description>
+
+  <properties>
+    <maven.build.timestamp.format>yyyyMMdd'T'HHmmss</maven.build.timestamp.format>
+    <!-- An upgrade unpacks over the release that runs, so no two builds share a folder of jars. -->
+    <windlass.libraries>lib/${project.version}-${maven.build.timestamp}</windlass.libraries>
+  </properties>
 
   <dependencies>
     <dependency>

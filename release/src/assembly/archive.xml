@@ -18,20 +18,25 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>src/assembly/libraries</source>
+      <outputDirectory>libexec</outputDirectory>
+      <filtered>true</filtered>
+    </file>
+    <file>
       <source>target/licenses/THIRD-PARTY.txt</source>
       <outputDirectory>licenses</outputDirectory>
     </file>
     <file>
       <source>../server/target/windlass-server-${project.version}.jar</source>
-      <outputDirectory>lib/server</outputDirectory>
+      <outputDirectory>${windlass.libraries}/server</outputDirectory>
     </file>
     <file>
       <source>../bench/target/windlass-bench-${project.version}.jar</source>
-      <outputDirectory>lib/bench</outputDirectory>
+      <outputDirectory>${windlass.libraries}/bench</outputDirectory>
     </file>
     <file>
       <source>../checker/target/windlass-checker-${project.version}.jar</source>
-      <outputDirectory>lib/checker</outputDirectory>
+      <outputDirectory>${windlass.libraries}/checker</outputDirectory>
     </file>
   </files>
 
@@ -49,15 +54,15 @@
     <!-- Each program has the class path with which it is tested. The checker's would change how a node logs. -->
     <fileSet>
       <directory>../server/target/lib</directory>
-      <outputDirectory>lib/server</outputDirectory>
+      <outputDirectory>${windlass.libraries}/server</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>../bench/target/lib</directory>
-      <outputDirectory>lib/bench</outputDirectory>
+      <outputDirectory>${windlass.libraries}/bench</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>../checker/target/lib</directory>
-      <outputDirectory>lib/checker</outputDirectory>
+      <outputDirectory>${windlass.libraries}/checker</outputDirectory>
     </fileSet>
   </fileSets>
 

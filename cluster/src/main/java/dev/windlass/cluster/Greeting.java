@@ -13,10 +13,10 @@ public final class Greeting {
     private static final int MAGIC = 0x574e_444c;
 
     /** Raised by a release that adds something which a later one may come to depend on. */
-    static final int NEWEST_VERSION = 3;
+    static final int NEWEST_VERSION = 4;
 
     /** Raised by a release that can no longer work beside nodes which lack what a version added. */
-    static final int OLDEST_VERSION = 3;
+    static final int OLDEST_VERSION = 4;
 
     private Greeting() {}
 

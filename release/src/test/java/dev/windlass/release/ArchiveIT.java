@@ -27,8 +27,7 @@ class ArchiveIT {
     @BeforeAll
     static void install() throws IOException {
         home = Files.createDirectory(directory.resolve("opt with a space"));
-        run(new ProcessBuilder("tar", "-xzf", System.getProperty("windlass.archive"), "--strip-components=1")
-                .directory(home.toFile()));
+        unpackInto(home);
         Files.createSymbolicLink(directory.resolve("windlass"), home.resolve("bin/windlass"));
         Files.writeString(directory.resolve("links.csv"), LINKS);
     }
@@ -72,6 +71,18 @@ class ArchiveIT {
     }
 
     @Test
+    void runsNoJarOfTheReleasesThatItIsUnpackedOver(@TempDir Path upgraded) throws IOException {
+        for (String earlier : List.of("lib/server", "lib/0.3.0-20270101T000000/server")) {
+            Files.createFile(Files.createDirectories(upgraded.resolve(earlier)).resolve("left-over.jar"));
+        }
+        unpackInto(upgraded);
+
+        ProcessBuilder version = new ProcessBuilder("sh", "-c", "bin/windlass --version 2>&1");
+        version.directory(upgraded.toFile()).environment().put("WINDLASS_JAVA_OPTS", "-XshowSettings:properties");
+        assertThat(run(version)).contains("/server/windlass-engine-").doesNotContain("left-over.jar");
+    }
+
+    @Test
     void holdsTheBenchmarksAndTheChecker() throws IOException {
         assertThat(run(windlass("bench", "--help"))).contains("manual");
         assertThat(run(windlass("check", "--help"))).contains("verify");
@@ -80,7 +91,7 @@ class ArchiveIT {
     @Test
     void namesTheLicenceOfEveryLibrary() throws IOException {
         List<String> notices = Files.readAllLines(home.resolve("licenses/THIRD-PARTY.txt"));
-        try (Stream<Path> jars = Files.find(home.resolve("lib"), 2, (_, file) -> file.isRegularFile())) {
+        try (Stream<Path> jars = Files.find(home.resolve("lib"), 3, (_, file) -> file.isRegularFile())) {
             assertThat(jars.map(jar -> jar.getFileName().toString()).filter(jar -> !jar.startsWith("windlass-")))
                     .isNotEmpty()
                     .allSatisfy(jar ->
@@ -88,6 +99,11 @@ class ArchiveIT {
         }
         assertThat(home.resolve("licenses"))
                 .isDirectoryRecursivelyContaining("glob:**/bookkeeper-server-*/META-INF/NOTICE");
+    }
+
+    private static void unpackInto(Path folder) throws IOException {
+        run(new ProcessBuilder("tar", "-xzf", System.getProperty("windlass.archive"), "--strip-components=1")
+                .directory(folder.toFile()));
     }
 
     private static ProcessBuilder client(String address, String role, String... arguments) throws IOException {

@@ -32,7 +32,7 @@ class DataDirectoryTest {
             opened.saveNodeList(list);
         }
 
-        assertThat(directory.resolve("windlass-format-3.node-2")).exists();
+        assertThat(directory.resolve("windlass-format-4.node-2")).exists();
         assertRefused(3, 5, "belongs to node 2, but this is node 3");
         try (DataDirectory opened = open(2, 6)) {
             assertThat(opened.nodeList()).contains(list);
@@ -62,12 +62,12 @@ class DataDirectoryTest {
 
     @Test
     void aNewerFormatIsRefused() throws IOException {
-        Files.createFile(directory.resolve("windlass-format-4.anything"));
-        assertRefused(0, 1, "has format 4, and this release reads only formats 1 to 3");
+        Files.createFile(directory.resolve("windlass-format-5.anything"));
+        assertRefused(0, 1, "has format 5, and this release reads only formats 1 to 4");
     }
 
     @ParameterizedTest
-    @CsvSource({"1, node-2-of-5", "2, node-2"})
+    @CsvSource({"1, node-2-of-5", "2, node-2", "3, node-2-of-5"})
     void anEarlierFormatIsRaisedByItsOwnerAlone(int format, String owner) throws IOException {
         Path earlier = Files.createFile(directory.resolve("windlass-format-" + format + "." + owner));
         assertRefused(3, 5, "belongs to node 2");
@@ -76,14 +76,14 @@ class DataDirectoryTest {
         open(2, 5).close();
 
         assertThat(DurableFiles.list(directory))
-                .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-3." + owner));
+                .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-4." + owner));
     }
 
     @Test
     void anAbsentDirectoryIsCreated() throws IOException {
         DurableFiles.deleteTree(directory);
         open(0, 1).close();
-        assertThat(directory.resolve("windlass-format-3.node-0-of-1")).exists();
+        assertThat(directory.resolve("windlass-format-4.node-0-of-1")).exists();
     }
 
     private DataDirectory open(int id, int nodes) throws IOException {
