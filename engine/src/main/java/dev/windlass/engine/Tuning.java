@@ -1,5 +1,9 @@
 package dev.windlass.engine;
 
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+
 /**
  * Sizes that need no operator. Tests shrink them, to reach with little data what otherwise takes much.
  *
@@ -11,6 +15,7 @@ package dev.windlass.engine;
  * @param passBytes how much input a node takes into one pass, if its heap allows
  * @param filterBytes how much a node spends on the filters of idempotency keys, if its pages allow
  * @param standbys where a second node keeps each partition ready
+ * @param limits those that are not at their standard size
  */
 public record Tuning(
         long bufferBytes,
@@ -20,7 +25,8 @@ public record Tuning(
         long passRecordsPerNode,
         long passBytes,
         long filterBytes,
-        Standbys standbys) {
+        Standbys standbys,
+        Map<Limit, Integer> limits) {
     /** From this many nodes on, the voters own no partitions and are given no new copies. */
     public static final int SPARE_VOTERS_FROM_NODES = 40;
 
@@ -36,7 +42,35 @@ public record Tuning(
 
     public static Tuning defaults() {
         return new Tuning(
-                1L << 30, Integer.MAX_VALUE, 16 << 20, 40, 100_000, 1L << 28, Long.MAX_VALUE, Standbys.IN_MEMORY);
+                1L << 30,
+                Integer.MAX_VALUE,
+                16 << 20,
+                40,
+                100_000,
+                1L << 28,
+                Long.MAX_VALUE,
+                Standbys.IN_MEMORY,
+                Map.of());
+    }
+
+    public int limit(Limit limit) {
+        return limits.getOrDefault(limit, limit.standard());
+    }
+
+    public Tuning withLimit(Limit limit, int size) {
+        Map<Limit, Integer> changed = new EnumMap<>(Limit.class);
+        changed.putAll(limits);
+        changed.put(limit, size);
+        return new Tuning(
+                bufferBytes,
+                cutEverySupersteps,
+                segmentBytes,
+                gridFromNodes,
+                passRecordsPerNode,
+                passBytes,
+                filterBytes,
+                standbys,
+                Collections.unmodifiableMap(changed));
     }
 
     public Tuning withBufferBytes(long bytes) {
@@ -48,7 +82,8 @@ public record Tuning(
                 passRecordsPerNode,
                 passBytes,
                 filterBytes,
-                standbys);
+                standbys,
+                limits);
     }
 
     public Tuning withCutEverySupersteps(int supersteps) {
@@ -60,7 +95,8 @@ public record Tuning(
                 passRecordsPerNode,
                 passBytes,
                 filterBytes,
-                standbys);
+                standbys,
+                limits);
     }
 
     public Tuning withSegmentBytes(long bytes) {
@@ -72,7 +108,8 @@ public record Tuning(
                 passRecordsPerNode,
                 passBytes,
                 filterBytes,
-                standbys);
+                standbys,
+                limits);
     }
 
     public Tuning withGridFromNodes(int nodes) {
@@ -84,7 +121,8 @@ public record Tuning(
                 passRecordsPerNode,
                 passBytes,
                 filterBytes,
-                standbys);
+                standbys,
+                limits);
     }
 
     public Tuning withPassRecordsPerNode(long records) {
@@ -96,7 +134,8 @@ public record Tuning(
                 records,
                 passBytes,
                 filterBytes,
-                standbys);
+                standbys,
+                limits);
     }
 
     public Tuning withPassBytes(long bytes) {
@@ -108,7 +147,8 @@ public record Tuning(
                 passRecordsPerNode,
                 bytes,
                 filterBytes,
-                standbys);
+                standbys,
+                limits);
     }
 
     public Tuning withFilterBytes(long bytes) {
@@ -120,7 +160,8 @@ public record Tuning(
                 passRecordsPerNode,
                 passBytes,
                 bytes,
-                standbys);
+                standbys,
+                limits);
     }
 
     public Tuning withStandbys(Standbys kind) {
@@ -132,6 +173,7 @@ public record Tuning(
                 passRecordsPerNode,
                 passBytes,
                 filterBytes,
-                kind);
+                kind,
+                limits);
     }
 }

@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
@@ -16,17 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks the sealed windows to run next, and turns the members' results into commits. One exists for each epoch. */
 final class Committer {
-    /** Small windows share one round of syncing and one commit. A large one is not kept waiting for its successors. */
-    private static final long BATCH_RECORDS = 100_000;
-
-    /** Windows that loop side by side also share their barriers, which cost more the more nodes there are. */
-    private static final long SIDE_BY_SIDE_RECORDS_PER_NODE = 100_000;
-
     private static final int BATCH_GROWTH = 4;
 
     private final Catalog catalog;
     private final Roster roster;
-
+    private final long batchRecords;
     private final EarlyPasses early;
     private long batches;
     private @Nullable Batch batch;
@@ -36,7 +31,7 @@ final class Committer {
 
     Committer(NodeContext node, Roster roster) {
         this.catalog = node.catalog();
-
+        this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
         this.early = new EarlyPasses(node);
         this.roster = roster;
     }
@@ -110,8 +105,12 @@ final class Committer {
         return windows.build().toArray();
     }
 
+    /**
+     * A large window is not kept waiting for its successors. Windows that loop side by side also share their barriers, which cost
+     * more the more nodes there are.
+     */
     private long batchRecords(int members) {
-        return catalog.job().overlapsWindows() ? SIDE_BY_SIDE_RECORDS_PER_NODE * members : BATCH_RECORDS;
+        return catalog.job().overlapsWindows() ? batchRecords * members : batchRecords;
     }
 
     private void start(Control control, long[] windows, boolean isEarly) {

@@ -1,5 +1,6 @@
 package dev.windlass.engine.exchange;
 
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.protocol.NodeContext;
@@ -15,9 +16,6 @@ import java.util.function.IntFunction;
  * asking for any, because passing the next barrier proves that it arrived. It is sent again only if that takes long.
  */
 final class Courier {
-    /** Up to this size, sending a frame twice now and then costs less than acknowledging every one. */
-    private static final long SMALL_FRAME_BYTES = 64 << 10;
-
     private static final long MIN_PROOF_MILLIS = 250;
 
     /** Barriers take longer in a large cluster, and repeating every frame would triple their cost. */
@@ -43,7 +41,7 @@ final class Courier {
     /** Starts sending a node one hop's frames, each of which is made only when the one before it has arrived. */
     void send(int target, IntFunction<Frame> frameByIndex) {
         Frame first = frameByIndex.apply(0);
-        if (first.isLast() && first.loadBytes() <= SMALL_FRAME_BYTES) {
+        if (first.isLast() && first.loadBytes() <= node.tuning().limit(Limit.UNACKNOWLEDGED_FRAME_BYTES)) {
             node.rpc().tell(target, first);
             unproven.add(new Unproven(target, first, node.fibers().now() + proofMillis));
             sent.raise();

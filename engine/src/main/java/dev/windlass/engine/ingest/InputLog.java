@@ -4,6 +4,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.fiber.Scope;
@@ -32,8 +33,6 @@ import org.slf4j.LoggerFactory;
 /** One partition's input: its journal, and the verdicts and backlog that follow from it. */
 public final class InputLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(InputLog.class);
-
-    private static final long PAGE_BYTES = 1 << 20;
 
     /**
      * A new owner reads all that follows the checkpoint before it accepts input, and four megabytes take tens of milliseconds.
@@ -167,7 +166,8 @@ public final class InputLog implements AutoCloseable {
         List<Logged> records = new ArrayList<>();
         journal.read(new Span(Math.max(span.start(), request.position()), span.end()), some -> {
             records.addAll(some);
-            return records.stream().mapToLong(logged -> logged.bytes().length).sum() < PAGE_BYTES;
+            return records.stream().mapToLong(logged -> logged.bytes().length).sum()
+                    < node.tuning().limit(Limit.INPUT_PAGE_BYTES);
         });
         // The window may have expired during the read, which then skipped its records.
         requireKept(request.window());

@@ -16,9 +16,6 @@ record Merge(List<Run> runs) {
     /** A run expires with its last verdict. So it spans at most this share of the time for which keys are kept. */
     private static final int SPAN_DIVISOR = 4;
 
-    /** About how much of the runs is in the heap at once, before it is decoded. */
-    private static final int SLICE_BYTES = 1 << 20;
-
     /** Prefers the lowest level. Old runs, which wait for their windows, are merged whatever time they span. */
     static Optional<Merge> choose(Collection<Run> all, long retentionMillis, Expiry expiry) {
         List<Run> sorted = all.stream()
@@ -54,7 +51,7 @@ record Merge(List<Run> runs) {
     }
 
     /** Hands over all verdicts, in ascending ranges of hashes. The blocks mark the ranges, so that skew does not swell one. */
-    void forEachSlice(Consumer<List<Decision>> consumer) {
+    void forEachSlice(int sliceBytes, Consumer<List<Decision>> consumer) {
         long[] marks = runs.stream()
                 .flatMapToLong(run -> Arrays.stream(run.index().firstHashes()))
                 .sorted()
@@ -62,7 +59,7 @@ record Merge(List<Run> runs) {
                 .toArray();
         int largestBlock =
                 runs.stream().mapToInt(run -> run.index().largestBlockBytes()).reduce(1, Math::max);
-        int step = Math.max(1, SLICE_BYTES / largestBlock);
+        int step = Math.max(1, sliceBytes / largestBlock);
         for (int mark = 0; mark < marks.length; mark += step) {
             long last = mark + step < marks.length ? marks[mark + step] - 1 : Long.MAX_VALUE;
             List<Decision> slice = new ArrayList<>();

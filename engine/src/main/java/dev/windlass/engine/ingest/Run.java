@@ -3,7 +3,6 @@ package dev.windlass.engine.ingest;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.AttachmentReader;
-import dev.windlass.engine.log.Span;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 import java.util.Objects;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * its whole key.
  */
 final class Run implements AutoCloseable {
-    /** Pieces of a filter that are read at once. */
-    private static final int PIECES_PER_READ = 4;
-
     private final Fibers fibers;
     private final KeyRoom room;
     private final Attachment.Verdicts name;
@@ -109,17 +105,14 @@ final class Run implements AutoCloseable {
 
     private KeyFilter readFilter(RunIndex known) {
         KeyFilter read = room.takeFilter(known.filterBytes());
-        long offset = 0;
+        long[] offset = {0};
         try {
-            Span pieces = known.filter();
-            for (long next = pieces.start(); next < pieces.end(); next += PIECES_PER_READ) {
-                for (byte[] piece : reader.read(new Span(next, Math.min(pieces.end(), next + PIECES_PER_READ)))) {
-                    read.setPiece(offset, piece);
-                    offset += piece.length;
-                }
-            }
-            if (offset != read.bytes()) {
-                throw new IllegalStateException("The filter of " + name + " has " + offset + " bytes");
+            reader.read(known.filter(), piece -> {
+                read.setPiece(offset[0], piece);
+                offset[0] += piece.length;
+            });
+            if (offset[0] != read.bytes()) {
+                throw new IllegalStateException("The filter of " + name + " has " + offset[0] + " bytes");
             }
             return read;
         } catch (RuntimeException | Error e) {

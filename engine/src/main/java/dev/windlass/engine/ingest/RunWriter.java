@@ -1,5 +1,7 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.Limit;
+import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.AttachmentWriter;
@@ -13,16 +15,12 @@ import java.util.stream.LongStream;
 
 /** Writes a {@link Run}, one range of hashes after another. */
 final class RunWriter {
-    /** A repeat costs the read of one block, and the index has 16 bytes for each. */
-    private static final int BLOCK_BYTES = 16 << 10;
-
     private static final int FIXED_DECISION_BYTES = 50;
-
-    /** Each piece of a filter is one entry of the ledger, so a reader may stop after any. */
-    private static final int PIECE_BYTES = 256 << 10;
 
     private final Fibers fibers;
     private final KeyFilter filter;
+    private final int blockBytes;
+    private final int pieceBytes;
     private final LongStream.Builder firstHashes = LongStream.builder();
     private final LongStream.Builder starts = LongStream.builder().add(0);
     private int largestBlockBytes;
@@ -36,8 +34,10 @@ final class RunWriter {
     private record Hashed(long hash, Decision decision) {}
 
     /** Fills an empty filter on the way. */
-    RunWriter(Fibers fibers, KeyFilter filter) {
+    RunWriter(Fibers fibers, Tuning tuning, KeyFilter filter) {
         this.fibers = fibers;
+        this.blockBytes = tuning.limit(Limit.VERDICT_BLOCK_BYTES);
+        this.pieceBytes = tuning.limit(Limit.FILTER_PIECE_BYTES);
         this.filter = filter;
     }
 
@@ -50,9 +50,9 @@ final class RunWriter {
     }
 
     Written finish(long id, int level, AttachmentWriter out) {
-        Span pieces = out.append(filter.getPiece(0, PIECE_BYTES));
-        for (long offset = PIECE_BYTES; offset < filter.bytes(); offset += PIECE_BYTES) {
-            pieces = pieces.covering(out.append(filter.getPiece(offset, PIECE_BYTES)));
+        Span pieces = out.append(filter.getPiece(0, pieceBytes));
+        for (long offset = pieceBytes; offset < filter.bytes(); offset += pieceBytes) {
+            pieces = pieces.covering(out.append(filter.getPiece(offset, pieceBytes)));
         }
         RunIndex index = new RunIndex(
                 firstHashes.build().toArray(), starts.build().toArray(), largestBlockBytes, pieces, filter.bytes());
@@ -76,7 +76,7 @@ final class RunWriter {
         for (int next = 0; next < sorted.size(); ) {
             firstHashes.add(sorted.get(next).hash());
             List<Decision> block = new ArrayList<>();
-            for (int bytes = 0; bytes < BLOCK_BYTES && next < sorted.size(); next++) {
+            for (int bytes = 0; bytes < blockBytes && next < sorted.size(); next++) {
                 Hashed hashed = sorted.get(next);
                 count(hashed);
                 block.add(hashed.decision());

@@ -1,6 +1,7 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.log.Attachment;
@@ -105,9 +106,15 @@ final class Runs implements AutoCloseable {
         journal.detach(attachment ->
                 attachment instanceof Attachment.Verdicts run && expiry.covers(run.newestAt(), run.lastWindow()));
         followJournal();
+        int sliceBytes = node.tuning().limit(Limit.MERGE_SLICE_BYTES);
         Merge.choose(byName.values(), node.settings().keyRetention().toMillis(), expiry)
                 .ifPresent(merge -> room.merging()
-                        .hold(() -> write(merge.level(), merge.keys(), merge::forEachSlice, expiry, merge::replaces)));
+                        .hold(() -> write(
+                                merge.level(),
+                                merge.keys(),
+                                slices -> merge.forEachSlice(sliceBytes, slices),
+                                expiry,
+                                merge::replaces)));
     }
 
     @Override
@@ -128,7 +135,7 @@ final class Runs implements AutoCloseable {
         try {
             name = journal.attach(
                     out -> {
-                        RunWriter writer = new RunWriter(fibers, filter);
+                        RunWriter writer = new RunWriter(fibers, node.tuning(), filter);
                         slices.accept(slice -> writer.add(slice, expiry, out));
                         RunWriter.Written written = writer.finish(
                                 node.platform().scheduler().random().nextLong(), level, out);

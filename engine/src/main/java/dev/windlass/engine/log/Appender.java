@@ -124,7 +124,8 @@ final class Appender {
                 return;
             }
             unconfirmed.remove();
-            Span span = new Span(end, end + Fragments.entryCount(oldest.append().record()));
+            Span span = new Span(
+                    end, end + Fragments.entryCount(storage, oldest.append().record()));
             end = span.end();
             oldest.append().done().complete(span);
         }
@@ -133,7 +134,7 @@ final class Appender {
     private void sendWaiting() {
         while (ledger != null && !rollWanted && !unsent.isEmpty()) {
             Append append = unsent.remove();
-            unconfirmed.add(new Sent(append, Fragments.append(ledger, append.record())));
+            unconfirmed.add(new Sent(append, Fragments.append(storage, ledger, append.record())));
             segmentBytes += append.record().length;
             rollWanted = segmentBytes >= storage.segmentBytes();
         }

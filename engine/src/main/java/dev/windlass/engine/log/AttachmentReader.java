@@ -5,6 +5,7 @@ import dev.windlass.engine.platform.Ledgers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single records of an attachment, for any number of fibers. It keeps the ledger open between reads. */
@@ -26,17 +27,22 @@ public final class AttachmentReader implements AutoCloseable {
 
     /** Returns the records in a span. It may fail once the attachment has been dropped. */
     public List<byte[]> read(Span span) {
+        List<byte[]> records = new ArrayList<>();
+        read(span, records::add);
+        return records;
+    }
+
+    /** Hands over the records in a span, and holds only a few of them at once. */
+    public void read(Span span, Consumer<byte[]> handler) {
         if (ledger == null || ledger.isCompletedExceptionally()) {
             ledger = ledgers.peek(attached.ledgerId(), attached.entries());
         }
         readers++;
         try {
-            List<byte[]> records = new ArrayList<>();
             Fragments.read(storage, fibers.await(ledger), span, some -> {
-                some.forEach(logged -> records.add(logged.bytes()));
+                some.forEach(logged -> handler.accept(logged.bytes()));
                 return true;
             });
-            return records;
         } finally {
             if (--readers == 0 && closed) {
                 release();

@@ -1,14 +1,13 @@
 package dev.windlass.engine.log;
 
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes the records of an attachment that is not yet part of its {@link Journal}. */
 public final class AttachmentWriter {
-    /** How many bytes may be unconfirmed at once. */
-    private static final long WINDOW_BYTES = 4 << 20;
-
+    private final Storage storage;
     private final Fibers fibers;
     private final Ledgers.Writer ledger;
     private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
@@ -16,21 +15,22 @@ public final class AttachmentWriter {
     private long confirmedBytes;
     private int entries;
 
-    AttachmentWriter(Fibers fibers, Ledgers.Writer ledger) {
-        this.fibers = fibers;
+    AttachmentWriter(Storage storage, Ledgers.Writer ledger) {
+        this.storage = storage;
+        this.fibers = storage.fibers();
         this.ledger = ledger;
     }
 
     /** Adds a record, and returns where an {@link AttachmentReader} will find it. */
     public Span append(byte[] record) {
-        if (bytes - confirmedBytes >= WINDOW_BYTES) {
+        if (bytes - confirmedBytes >= storage.tuning().limit(Limit.UNCONFIRMED_ATTACHMENT_BYTES)) {
             fibers.await(synced);
             confirmedBytes = bytes;
         }
-        synced = Fragments.append(ledger, record);
+        synced = Fragments.append(storage, ledger, record);
         bytes += record.length;
         int start = entries;
-        entries += Fragments.entryCount(record);
+        entries += Fragments.entryCount(storage, record);
         return new Span(start, entries);
     }
 

@@ -10,24 +10,25 @@ import java.util.function.Predicate;
 
 /**
  * Stores records of any size as ledger entries. An entry is a flag and then a piece of a record. The flag is 1 on a
- * record's last piece, so a record that a crash cut short is never read.
+ * record's last piece, so a record that a crash cut short is never read. Its pieces stay at the end of their ledger, and
+ * take up positions that belong to no record.
  */
 final class Fragments {
-    private static final int PIECE_BYTES = Ledgers.MAX_ENTRY_BYTES - 1;
     private static final byte LAST = 1;
 
     private static final int MAX_READ_ENTRIES = 64;
 
     private Fragments() {}
 
-    static int entryCount(byte[] record) {
-        return Math.max(1, Math.ceilDiv(record.length, PIECE_BYTES));
+    static int entryCount(Storage storage, byte[] record) {
+        return Math.max(1, Math.ceilDiv(record.length, pieceBytes(storage)));
     }
 
     /** Appends a record, and returns the confirmation of its last entry, which implies all earlier ones. */
-    static CompletableFuture<Void> append(Ledgers.Writer ledger, byte[] record) {
-        for (int offset = 0; ; offset += PIECE_BYTES) {
-            int length = Math.min(PIECE_BYTES, record.length - offset);
+    static CompletableFuture<Void> append(Storage storage, Ledgers.Writer ledger, byte[] record) {
+        int pieceBytes = pieceBytes(storage);
+        for (int offset = 0; ; offset += pieceBytes) {
+            int length = Math.min(pieceBytes, record.length - offset);
             byte[] entry = new byte[1 + length];
             System.arraycopy(record, offset, entry, 1, length);
             if (offset + length == record.length) {
@@ -54,7 +55,7 @@ final class Fragments {
         List<byte[]> pieces = new ArrayList<>();
         int largest = 1;
         CompletableFuture<List<byte[]>> next =
-                readAhead(ledger, entry, end, entriesPerRead(storage, Ledgers.MAX_ENTRY_BYTES));
+                readAhead(ledger, entry, end, entriesPerRead(storage, storage.entryBytes()));
         while (entry < end) {
             List<byte[]> entries = storage.fibers().await(next);
             largest = entries.stream().mapToInt(bytes -> bytes.length).reduce(largest, Math::max);
@@ -74,6 +75,10 @@ final class Fragments {
             }
         }
         return true;
+    }
+
+    private static int pieceBytes(Storage storage) {
+        return storage.entryBytes() - 1;
     }
 
     private static int entriesPerRead(Storage storage, int entryBytes) {

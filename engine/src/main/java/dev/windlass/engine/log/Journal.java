@@ -130,7 +130,7 @@ public final class Journal {
     public <A extends Attachment> A attach(Function<AttachmentWriter, A> write, Predicate<Attachment> obsolete) {
         Ledgers.Writer ledger = owned.createDraft();
         try {
-            AttachmentWriter writer = new AttachmentWriter(fibers, ledger);
+            AttachmentWriter writer = new AttachmentWriter(storage, ledger);
             A attachment = write.apply(writer);
             Manifest.Attached attached = writer.finish(attachment);
             manifest.update(

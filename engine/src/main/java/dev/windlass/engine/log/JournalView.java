@@ -41,14 +41,6 @@ public final class JournalView {
                 .anyMatch(kept -> kept.start() <= span.start() && span.end() <= kept.end());
     }
 
-    /** Tells whether no record that is still kept lies in a span. */
-    public boolean isEmpty(Span span) {
-        return span.start() >= span.end()
-                || outline.segments().stream()
-                        .map(Manifest.Segment::span)
-                        .noneMatch(kept -> Math.max(span.start(), kept.start()) < Math.min(span.end(), kept.end()));
-    }
-
     /** Hands over the records in a span that are still kept, in batches, and returns false as soon as the handler does. */
     public boolean read(Span span, Predicate<List<Logged>> handler) {
         for (Manifest.Segment segment : outline.segments()) {

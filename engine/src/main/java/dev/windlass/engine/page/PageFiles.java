@@ -8,11 +8,13 @@ import java.util.TreeMap;
 
 /** Numbered pages in a series of files, so that the oldest can be deleted. One thread at a time uses it. */
 final class PageFiles implements AutoCloseable {
-    private static final int PAGES_PER_FILE = 1_024;
+    /** Pages of 64 KiB make files of 64 MiB. The tiny pages of tests make files of a few pages. */
+    private static final int PAGE_BYTES_PER_PAGE_IN_A_FILE = 64;
 
     private final Folder folder;
     private final String prefix;
     private final int pageBytes;
+    private final int pagesPerFile;
     private final NavigableMap<Long, Folder.File> open = new TreeMap<>();
     private long firstKept;
 
@@ -20,6 +22,7 @@ final class PageFiles implements AutoCloseable {
         this.folder = folder;
         this.prefix = name + ".";
         this.pageBytes = pageBytes;
+        this.pagesPerFile = Math.ceilDiv(pageBytes, PAGE_BYTES_PER_PAGE_IN_A_FILE);
     }
 
     void write(long page, MemorySegment contents) {
@@ -33,7 +36,7 @@ final class PageFiles implements AutoCloseable {
 
     /** Returns a page as its file has it, unchecked. The system keeps it in memory only while there is room. */
     MemorySegment map(long page) {
-        return fileOf(page).map((long) PAGES_PER_FILE * pageBytes).asSlice(offsetOf(page), pageBytes);
+        return fileOf(page).map((long) pagesPerFile * pageBytes).asSlice(offsetOf(page), pageBytes);
     }
 
     /** Returns the names of the files that may have been written. */
@@ -43,7 +46,7 @@ final class PageFiles implements AutoCloseable {
 
     /** Deletes the files that hold only earlier pages than this one, also those that an earlier process left. */
     void deleteBefore(long page) {
-        long first = page / PAGES_PER_FILE;
+        long first = page / pagesPerFile;
         if (first > firstKept) {
             firstKept = first;
             open.headMap(first).values().forEach(Folder.File::close);
@@ -62,10 +65,10 @@ final class PageFiles implements AutoCloseable {
     }
 
     private Folder.File fileOf(long page) {
-        return open.computeIfAbsent(page / PAGES_PER_FILE, number -> folder.open(prefix + number));
+        return open.computeIfAbsent(page / pagesPerFile, number -> folder.open(prefix + number));
     }
 
     private long offsetOf(long page) {
-        return page % PAGES_PER_FILE * pageBytes;
+        return page % pagesPerFile * pageBytes;
     }
 }

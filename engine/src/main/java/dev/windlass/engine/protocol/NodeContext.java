@@ -2,6 +2,7 @@ package dev.windlass.engine.protocol;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Storage;
@@ -25,7 +26,6 @@ public record NodeContext(
     private static final int HEAP_PER_READ_BYTE = 256;
 
     private static final long MIN_READ_BYTES = 256 << 10;
-    private static final long MAX_READ_BYTES = 4 << 20;
 
     public static NodeContext create(int id, EngineSettings settings, Tuning tuning, JobPlan job, Platform platform) {
         Fibers fibers = new Fibers(platform.scheduler(), platform.lineup().get().count());
@@ -45,7 +45,9 @@ public record NodeContext(
                 fibers,
                 platform.metadata(),
                 platform.ledgers(),
-                tuning.segmentBytes(),
-                Math.clamp(settings.memoryBytes() / HEAP_PER_READ_BYTE, MIN_READ_BYTES, MAX_READ_BYTES));
+                tuning,
+                Math.min(
+                        Math.max(settings.memoryBytes() / HEAP_PER_READ_BYTE, MIN_READ_BYTES),
+                        tuning.limit(Limit.JOURNAL_READ_BYTES)));
     }
 }

@@ -1,6 +1,7 @@
 package dev.windlass.engine.replica;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
@@ -32,9 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-
-    /** An image is written in slices, between which a promotion can cut it short. */
-    private static final long IMAGE_SLICE_BYTES = 8 << 20;
 
     /** After the disk has refused something, it is left alone for this long. */
     private static final long DISK_REST_MILLIS = 10_000;
@@ -95,10 +93,9 @@ public final class Replica {
         long[] bytesRead = {0};
         journal.read(after(copy.end()), records -> {
             records.forEach(record -> bytesRead[0] += record.bytes().length);
-            fibers.compute(1, () -> records.forEach(record -> takeInMemory(copy, record, journal)));
+            fibers.compute(1, () -> records.forEach(record -> replay(copy, record)));
             return true;
         });
-        requireAtEnd(copy, journal);
         LOG.info(
                 "Partition {} is restored: {}, and {} KiB of its journal in {} ms",
                 partition,
@@ -121,18 +118,21 @@ public final class Replica {
         MemoryCopy copy = load(journal);
         boolean extendsTail = isOnDisk(journal) && hasRoomInTail();
         boolean diskIsBehind = extendsTail && disk.end().position() < copy.end().position();
-        journal.read(after(diskIsBehind ? disk.end() : copy.end()), records -> {
+        Anchor[] previous = {diskIsBehind ? disk.end() : copy.end()};
+        journal.read(after(previous[0]), records -> {
             fibers.compute(
                     1,
                     () -> records.forEach(record -> {
                         if (extendsTail && hasRoomInTail()) {
-                            takeOnDisk(record, journal);
+                            takeOnDisk(previous[0], record);
                         }
-                        takeInMemory(copy, record, journal);
+                        if (previous[0].equals(copy.end())) {
+                            replay(copy, record);
+                        }
+                        previous[0] = Anchor.after(record);
                     }));
             return true;
         });
-        requireAtEnd(copy, journal);
         fibers.compute(1, () -> copy.applyHeldThrough(Version.endOf(published)));
         copy.noteCheckpoint(Anchor.checkpointOf(journal));
         settle(published);
@@ -149,10 +149,16 @@ public final class Replica {
         }
         requireInJournal(disk.end(), journal);
         boolean wasLong = disk.tailBytes() > disk.tailLimit();
+        Anchor[] previous = {disk.end()};
         return hasRoomOnDisk()
                 && isOnDisk(journal)
                 && journal.read(after(disk.end()), records -> {
-                    fibers.compute(1, () -> records.forEach(record -> takeOnDisk(record, journal)));
+                    fibers.compute(
+                            1,
+                            () -> records.forEach(record -> {
+                                takeOnDisk(previous[0], record);
+                                previous[0] = Anchor.after(record);
+                            }));
                     boolean written =
                             disk.end().position() >= records.getLast().span().end();
                     return written && hasRoomOnDisk() && (wasLong || disk.tailBytes() <= disk.tailLimit());
@@ -207,7 +213,8 @@ public final class Replica {
                 return copy.state().image(copy.published());
             });
             for (boolean more = true; more; ) {
-                more = fibers.compute(() -> image.pages().writeSome(draft[0], IMAGE_SLICE_BYTES));
+                more = fibers.compute(
+                        () -> image.pages().writeSome(draft[0], node.tuning().limit(Limit.IMAGE_SLICE_BYTES)));
             }
             fibers.compute(1, () -> disk.finishDraft(draft[0], image, standing));
             copy.noteImage(coveredBytes);
@@ -311,28 +318,13 @@ public final class Replica {
         return fibers.now() < diskRestsUntil;
     }
 
-    private void takeOnDisk(Logged record, JournalView journal) {
-        if (isNext(record, disk.end(), journal)) {
+    /**
+     * A copy takes a record only if it ends at the one that was read before it, and so never has a gap. Positions cannot show
+     * that, since the pieces of a torn record may lie between two records.
+     */
+    private void takeOnDisk(Anchor previous, Logged record) {
+        if (previous.equals(disk.end())) {
             onDisk(() -> disk.append(record));
-        }
-    }
-
-    private void takeInMemory(MemoryCopy copy, Logged record, JournalView journal) {
-        if (isNext(record, copy.end(), journal)) {
-            replay(copy, record);
-        }
-    }
-
-    /** A copy takes no record but the very next, and so never has a gap. */
-    private static boolean isNext(Logged record, Anchor end, JournalView journal) {
-        long start = record.span().start();
-        return start >= end.position() && journal.isEmpty(new Span(end.position(), start));
-    }
-
-    private void requireAtEnd(MemoryCopy copy, JournalView journal) {
-        if (!journal.isEmpty(after(copy.end()))) {
-            throw EngineException.unavailable(
-                    "The copy of partition " + partition + " has not reached its journal's end");
         }
     }
 

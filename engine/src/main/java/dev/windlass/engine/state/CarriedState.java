@@ -40,8 +40,6 @@ public final class CarriedState implements AutoCloseable {
     /** The window before the first. */
     public static final long NO_WINDOW = -1;
 
-    private static final int PAGE_ROWS = 32_768;
-
     private final int partition;
     private final int partitions;
     private final PagePool pool;
@@ -262,17 +260,17 @@ public final class CarriedState implements AutoCloseable {
      * Returns a window's end state as plain rows, in pages. Applied in order to an empty partition, they rebuild it. Later windows
      * may run between pages, but this one must not be forgotten.
      */
-    public synchronized List<Supplier<WindowChanges>> rowsOf(long window) {
+    public synchronized List<Supplier<WindowChanges>> rowsOf(long window, int pageRows) {
         requireUsable();
         List<Supplier<WindowChanges>> pages = new ArrayList<>();
-        tables.forEach((name, table) -> addPages(pages, table.asOf(window).size(), (from, to) -> {
+        tables.forEach((name, table) -> addPages(pages, table.asOf(window).size(), pageRows, (from, to) -> {
             TableView view = table.asOf(window);
             Rows rows = new Rows(view.width(), to - from);
             IntStream.range(from, to).forEach(slot -> rows.addCopy(view, slot));
             var changes = new WindowChanges.TableChanges(name, rows, new Rows(view.width()));
             return new WindowChanges(window, List.of(changes), List.of());
         }));
-        archives.forEach((name, archive) -> addPages(pages, archive.asOf(window).size(), (from, to) -> {
+        archives.forEach((name, archive) -> addPages(pages, archive.asOf(window).size(), pageRows, (from, to) -> {
             var changes = new WindowChanges.ArchiveChanges(name, archive.read(from, to));
             return new WindowChanges(window, List.of(), List.of(changes));
         }));
@@ -329,13 +327,16 @@ public final class CarriedState implements AutoCloseable {
     }
 
     private void addPages(
-            List<Supplier<WindowChanges>> pages, int size, BiFunction<Integer, Integer, WindowChanges> readRange) {
-        for (int start = 0; start < size; start += PAGE_ROWS) {
+            List<Supplier<WindowChanges>> pages,
+            int size,
+            int pageRows,
+            BiFunction<Integer, Integer, WindowChanges> readRange) {
+        for (int start = 0; start < size; start += pageRows) {
             int from = start;
             pages.add(() -> {
                 synchronized (this) {
                     requireUsable();
-                    return readRange.apply(from, Math.min(size, from + PAGE_ROWS));
+                    return readRange.apply(from, Math.min(size, from + pageRows));
                 }
             });
         }

@@ -15,8 +15,10 @@ import java.util.Optional;
 
 /** An {@link Archive} as small packed blocks in a {@link PageLog}. No block holds rows of two passes. */
 final class PagedArchive implements Archive, Part {
-    /** Reading one row decodes its whole block. */
-    private static final int BLOCK_ROWS = 256;
+    /** Reading one row decodes its whole block. With pages of 64 KiB, a block has 256 rows. */
+    private static final int PAGE_BYTES_PER_BLOCK_ROW = 256;
+
+    private static final int MIN_BLOCK_ROWS = 4;
 
     private static final int FIRST_ROW = 0;
     private static final int OFFSET = 1;
@@ -25,6 +27,7 @@ final class PagedArchive implements Archive, Part {
     private final ArchiveSpec spec;
     private final PageLog log;
     private final PageArray blocks;
+    private final int blockRows;
     private final Marks marks = new Marks();
     private int blockCount;
     private int size;
@@ -37,6 +40,7 @@ final class PagedArchive implements Archive, Part {
         this.spec = spec;
         this.log = log;
         this.blocks = new PageArray(pool);
+        this.blockRows = Math.max(MIN_BLOCK_ROWS, pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ROW);
     }
 
     @Override
@@ -48,9 +52,9 @@ final class PagedArchive implements Archive, Part {
     @Override
     public void append(Rows rows) {
         Rows block = new Rows(spec.width());
-        for (int from = 0; from < rows.size(); from += BLOCK_ROWS) {
+        for (int from = 0; from < rows.size(); from += blockRows) {
             block.truncate(0);
-            block.addRange(rows, from, Math.min(rows.size(), from + BLOCK_ROWS));
+            block.addRange(rows, from, Math.min(rows.size(), from + blockRows));
             appendBlock(block);
         }
     }

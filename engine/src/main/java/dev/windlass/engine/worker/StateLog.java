@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
@@ -34,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * long past, it never changes while it is written, so it holds nothing up.
  */
 final class StateLog {
-    private static final long CUT_BYTES_AT_ONCE = 256 << 10;
-
     private final NodeContext node;
     private final Journal journal;
     private final Replica replica;
@@ -135,9 +134,10 @@ final class StateLog {
     }
 
     /** Most parts are tiny, and a trip to a compute thread for each would take longer than storing them all. */
-    private static List<byte[]> encodeSome(Iterator<Supplier<CutPart>> parts) {
+    private List<byte[]> encodeSome(Iterator<Supplier<CutPart>> parts) {
+        int limit = node.tuning().limit(Limit.CUT_SLICE_BYTES);
         List<byte[]> records = new ArrayList<>();
-        for (long bytes = 0; bytes < CUT_BYTES_AT_ONCE && parts.hasNext(); bytes += records.getLast().length) {
+        for (long bytes = 0; bytes < limit && parts.hasNext(); bytes += records.getLast().length) {
             records.add(CutPart.FORMAT.encode(parts.next().get()));
         }
         return records;
@@ -172,7 +172,8 @@ final class StateLog {
     private void writeCheckpoint() {
         Extents extents = copy.extents();
         long window = extents.expiredThrough();
-        List<Supplier<byte[]>> pages = node.fibers().compute(() -> state.rowsOf(window)).stream()
+        int pageRows = node.tuning().limit(Limit.CHECKPOINT_PAGE_ROWS);
+        List<Supplier<byte[]>> pages = node.fibers().compute(() -> state.rowsOf(window, pageRows)).stream()
                 .<Supplier<byte[]>>map(page -> () -> StateRecord.CHECKPOINT_PAGE.encode(page.get()))
                 .toList();
         journal.attach(new Attachment.Checkpoint(window), pages, Attachment.Checkpoint.class::isInstance);

@@ -65,7 +65,7 @@ class CarriedStateTest {
             }
 
             CarriedState restored = newState();
-            state.rowsOf(floor).forEach(page -> restored.apply(page.get(), 0));
+            state.rowsOf(floor, 7).forEach(page -> restored.apply(page.get(), 0));
             log.tailMap(floor, false).values().forEach(changes -> restored.apply(changes, 0));
             for (long kept = floor + 1; kept <= expected.lastKey(); kept++) {
                 assertThat(read(state, kept))

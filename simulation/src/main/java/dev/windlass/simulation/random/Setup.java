@@ -3,6 +3,7 @@ package dev.windlass.simulation.random;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Relay;
@@ -42,8 +43,11 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
     }
 
     private static Tuning drawTuning(World world) {
-        return Tuning.defaults()
-                .withBufferBytes(world.pick(List.of(1L, 1L << 10, 1L << 20)))
+        Tuning tuning = Tuning.defaults();
+        for (Limit limit : Limit.values()) {
+            tuning = tuning.withLimit(limit, world.pick(List.of(limit.least(), 4 * limit.least(), limit.standard())));
+        }
+        return tuning.withBufferBytes(world.pick(List.of(1L, 1L << 10, 1L << 20)))
                 .withSegmentBytes(world.pick(List.of(1L << 8, 1L << 11, 1L << 20)))
                 .withCutEverySupersteps(world.pick(List.of(1, 3, 1_000)))
                 .withGridFromNodes(world.pick(List.of(2, 100)))

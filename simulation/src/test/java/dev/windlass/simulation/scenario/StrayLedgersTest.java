@@ -3,6 +3,7 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Journal;
@@ -153,7 +154,12 @@ class StrayLedgersTest {
         private void open(NodeProcess process, long epoch, BiConsumer<Fibers, Journal> use) {
             Platform platform = site.platformFor(process, new SimScratch(site.meter(), process), 0);
             Fibers fibers = new Fibers(platform.scheduler(), NODES);
-            Storage storage = new Storage(fibers, platform.metadata(), platform.ledgers(), SEGMENT_BYTES, 4 << 20);
+            Storage storage = new Storage(
+                    fibers,
+                    platform.metadata(),
+                    platform.ledgers(),
+                    Tuning.defaults().withSegmentBytes(SEGMENT_BYTES),
+                    4 << 20);
             fibers.spawn(() -> {
                 Journal journal = fibers.retry(
                         () -> Journal.open(storage, "journal", epoch, fibers.newScope(), () -> {}), _ -> {});

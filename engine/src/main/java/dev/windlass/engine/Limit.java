@@ -1,0 +1,51 @@
+package dev.windlass.engine;
+
+import dev.windlass.engine.platform.Ledgers;
+
+/**
+ * A size at which the engine splits something into pieces. Little data never reaches the standard sizes, so the simulation
+ * shrinks every limit that is listed here. No stored format depends on one.
+ */
+public enum Limit {
+    /** A journal's record that is larger takes several entries of a ledger. */
+    LEDGER_ENTRY_BYTES(Ledgers.MAX_ENTRY_BYTES, 32),
+    /** How much of a journal is read at once, if the heap allows. */
+    JOURNAL_READ_BYTES(4 << 20, 256),
+    /** How much of a checkpoint, or of another attachment to a journal, may be unconfirmed at once. */
+    UNCONFIRMED_ATTACHMENT_BYTES(4 << 20, 256),
+    /** The rows in one record of a state checkpoint. */
+    CHECKPOINT_PAGE_ROWS(32_768, 4),
+    /** How much of a saved loop is encoded in one trip to a compute thread. */
+    CUT_SLICE_BYTES(256 << 10, 256),
+    /** How much of an image is written at once. A promotion can cut the image short between two slices. */
+    IMAGE_SLICE_BYTES(8 << 20, 256),
+    /** How much of a window's input one request reads back. */
+    INPUT_PAGE_BYTES(1 << 20, 64),
+    /** A repeated idempotency key costs the read of one block of verdicts, and the index has 16 bytes for each. */
+    VERDICT_BLOCK_BYTES(16 << 10, 64),
+    /** One record of a stored filter of idempotency keys. */
+    FILTER_PIECE_BYTES(256 << 10, 8),
+    /** About how much of the runs of verdicts a merge has in the heap at once, before it is decoded. */
+    MERGE_SLICE_BYTES(1 << 20, 64),
+    /** Up to this size, sending a frame of messages twice now and then costs less than acknowledging every one. */
+    UNACKNOWLEDGED_FRAME_BYTES(64 << 10, 32),
+    /** Windows share one round of syncing and one commit until they have this many records. */
+    BATCH_RECORDS(100_000, 16);
+
+    private final int standard;
+    private final int least;
+
+    Limit(int standard, int least) {
+        this.standard = standard;
+        this.least = least;
+    }
+
+    public int standard() {
+        return standard;
+    }
+
+    /** Returns the smallest size at which a simulated cluster still keeps up with its clients. */
+    public int least() {
+        return least;
+    }
+}
