@@ -12,6 +12,11 @@
   <artifactId>windlass-simulation</artifactId>
   <description>Runs the real engine on a simulated clock, network, log and metadata store.</description>
 
+  <properties>
+    <!-- Whose class path is written to target/classpath. scripts/simulate asks for the tests' when it runs them. -->
+    <simulation.scope>runtime</simulation.scope>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.windlass</groupId>
@@ -26,6 +31,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 
@@ -47,7 +57,7 @@
               <goal>build-classpath</goal>
             </goals>
             <configuration>
-              <includeScope>runtime</includeScope>
+              <includeScope>${simulation.scope}</includeScope>
               <outputFile>${project.build.directory}/classpath</outputFile>
             </configuration>
           </execution>

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.simulation.Rounds;
 import dev.windlass.simulation.check.Clients;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.World;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * the partitions have moved, and machines that are not among the nodes run all the same.
  */
 class ResizingRunTest {
-    private static final int SEEDS = Integer.getInteger("seeds", 60);
+    private static final int SEEDS = 60;
     private static final int MIN_MACHINES = 7;
     private static final int CHANGES = 10;
     private static final int MAX_GAP_MILLIS = 5_000;
@@ -33,7 +34,7 @@ class ResizingRunTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyInvariantHoldsAndTheWorkEndsUpSpreadOverTheNodesThatStay(int seed) {
-        World world = new World(seed);
+        World world = Rounds.newWorld(seed);
         world.run(() -> {
             Setup setup = Stream.generate(() -> Setup.draw(world))
                     .filter(drawn -> drawn.settings().nodes() >= MIN_MACHINES)

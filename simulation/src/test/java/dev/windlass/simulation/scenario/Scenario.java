@@ -4,6 +4,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.Verdict;
+import dev.windlass.simulation.Rounds;
 import dev.windlass.simulation.check.Clients;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.Meter;
@@ -42,7 +43,7 @@ final class Scenario {
     Clients clients;
 
     Scenario(long seed) {
-        this.world = new World(seed);
+        this.world = Rounds.newWorld(seed);
     }
 
     /** Starts the cluster, waits until it is healthy, and runs the script. Every invariant is checked on the way. */
