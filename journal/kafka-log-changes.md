@@ -17,7 +17,7 @@ failed on that code.
 | Leader epochs | Chosen. Kafka has them for this purpose, and they give the exact offset. |
 
 The commit carries the epoch of the record before its offset, and each intent that of its last record. The reset policy is
-`none`. There are then three signs of a truncation, by where the cut lies:
+`none`. The first design had three signs of a truncation, by where the cut lies:
 
 - Before the place that was read to: the consumer checks the epoch with the broker, and throws with the offset of the cut.
 - Inside a predecessor's unfinished batches: a record there has a later epoch than the intent.
@@ -30,6 +30,44 @@ leader, which is just what a partition lacks before an unclean election.
 
 A running source may hold the only copies of lost records, and the usual reason that retention overtakes it is a long outage
 of the cluster. So a feed that meets a break first delivers what it holds, and only then goes back or stops.
+
+## The log is a tree
+
+That first design was tested on one broker, and trusted the consumer's check. On three brokers it still skipped records, under both
+group protocols. All five cases of `UncleanElectionTest` failed on it: four skipped records (2 of 28, 150 of 600, 100 of 350 and
+100 of 200), and one sent records twice. The source of Kafka 4.4.0 shows why:
+
+- `SubscriptionState.maybeCompleteValidation` compares only the end offset in the leader's answer with the position, and ignores the
+  epoch in it. After leaders A, B, A the answer is about an earlier epoch that ends later, and passes. Followers compare both.
+- `FetchCollector` keeps a paused partition's fetched records, and later hands them out if their offset is the position. The position
+  was checked against the new leader before those records moved it, and is not checked again.
+- A consumer's fetch does not carry its last epoch, so the broker cannot notice either.
+
+My mistake was to think of a log that gets shorter. A broker that returns with its old log brings a lost branch back, so the log
+is a tree, and what has been read is a part of that tree which one position cannot describe.
+
+| Option | Verdict |
+|---|---|
+| Seek again on each resume, and stop when an epoch goes down | Mends the two cases that were reported. It misses a log of the same length, which sends no record at all, and one whose next record has a later epoch. |
+| Read the last record again after each change of leader | Tells that the log changed, but not where, and compaction and retention remove that record. |
+| Find the place by a binary search over records | Needs no trick, but about 30 fetches, and aborted transactions hide records from it. |
+| Go back to the fork, and read on from there | Counts a branch twice if it comes back. |
+| Keep how far each epoch has been read, and ask the leader for its epochs | Chosen. |
+
+An epoch has one leader, so an offset and an epoch name one record and all before it. The records that have been read are therefore a
+prefix of any log, and walking back through the leader's epochs finds its end. The same walk gives the epoch of every unread offset,
+and each fetched record must match it. So it no longer matters what the consumer keeps or checks. The three signs above became
+one mechanism: any doubt ends the feed, and the partition is surveyed again. Batches no longer span epochs, so the survey also says
+exactly how much of an unfinished batch is left.
+
+Kafka's clients have no method for the request that gives an epoch's end. A second consumer seeks far past the end with that
+epoch, and reads the answer from the exception. That uses only documented behaviour, where sending the request myself would use
+Kafka's internal classes.
+
+I thought of recording a new leader's epoch as read up to its start, to spare a field. But a rolling restart makes epochs without
+records, which brokers forget, and they would have pushed the real ones out of the 32 that a commit keeps. The commit has the
+leader's epoch apart, and a partition counts as caught up only under that leader. Otherwise another member would close the window of
+records that the owner has not noticed yet.
 
 ## What a 422 means
 

@@ -11,13 +11,13 @@ import java.util.stream.Stream;
  * All that the source knows about a partition. It is committed as the group's offset and that offset's metadata, so
  * whoever gets the partition next knows the same.
  *
- * @param position every record before it has its verdict, and its dead letter if it needs one
+ * @param progress the records that have their verdicts, and their dead letters if they need them
  * @param time how far the partition's links have come in time
  * @param lastTime the time of the last link that counts towards {@code time}
- * @param intents the batches that may have been sent. The first starts at {@code position}, and each other where the one
- *     before it ends.
+ * @param intents the batches that may have been sent. The first starts at the position, and each other where the one
+ *     before it ends. A batch has records of one leader epoch.
  */
-record Bookmark(Position position, long time, long lastTime, List<Intent> intents) {
+record Bookmark(Progress progress, long time, long lastTime, List<Intent> intents) {
     static final long NO_TIME = Long.MIN_VALUE;
 
     /** A batch's key and the place after its last record, fixed before it is first sent. */
@@ -35,11 +35,15 @@ record Bookmark(Position position, long time, long lastTime, List<Intent> intent
     }
 
     static Bookmark at(long offset) {
-        return new Bookmark(Position.at(offset), NO_TIME, NO_TIME, List.of());
+        return new Bookmark(Progress.upTo(Position.at(offset)), NO_TIME, NO_TIME, List.of());
+    }
+
+    Position position() {
+        return progress.position();
     }
 
     long offset() {
-        return position.offset();
+        return position().offset();
     }
 
     /** Returns the offset from which no record is in a batch yet. */
@@ -49,32 +53,33 @@ record Bookmark(Position position, long time, long lastTime, List<Intent> intent
 
     Bookmark intending(Intent batch) {
         return new Bookmark(
-                position,
+                progress,
                 time,
                 lastTime,
                 Stream.concat(intents.stream(), Stream.of(batch)).toList());
     }
 
     /**
-     * Gives up the intended records from an offset on, which Kafka no longer has. A batch that is cut short keeps its key,
-     * so that the rest of it cannot count twice.
+     * Goes to the first unread record of a leader's log, and gives up the intended records that this log lacks. A batch
+     * that is cut short keeps its key, so that the rest of it cannot count twice.
      */
-    Bookmark intendingOnlyBefore(long lostOffset) {
+    Bookmark in(LeaderLog log) {
         List<Intent> kept = new ArrayList<>();
-        long start = offset();
+        long start = log.firstUnread().offset();
         for (Intent intent : intents) {
             Position end = intent.end();
-            if (start < lostOffset) {
-                kept.add(new Intent(intent.key(), new Position(Math.min(end.offset(), lostOffset), end.epoch())));
+            long keptEnd = Math.min(end.offset(), log.endOf(end.epoch()).orElse(start));
+            if (keptEnd > start) {
+                kept.add(new Intent(intent.key(), new Position(keptEnd, end.epoch())));
+                start = keptEnd;
             }
-            start = end.offset();
         }
-        return new Bookmark(position, time, lastTime, kept);
+        return new Bookmark(progress.movedTo(log.firstUnread()).under(log.leaderEpoch()), time, lastTime, kept);
     }
 
-    /** Skips offsets that hold no record, or goes back to those that hold new ones. There must be no intent. */
-    Bookmark movedTo(Position newPosition) {
-        return new Bookmark(newPosition, time, lastTime, List.of());
+    /** Skips offsets that hold no record. There must be no intent. */
+    Bookmark movedTo(Position place) {
+        return new Bookmark(progress.movedTo(place), time, lastTime, List.of());
     }
 
     /**
@@ -88,6 +93,10 @@ record Bookmark(Position position, long time, long lastTime, List<Intent> intent
             reached = Math.max(reached, Math.min(last, linkTime));
             last = linkTime;
         }
-        return new Bookmark(intents.getFirst().end(), reached, last, List.copyOf(intents.subList(1, intents.size())));
+        return new Bookmark(
+                progress.movedTo(intents.getFirst().end()),
+                reached,
+                last,
+                List.copyOf(intents.subList(1, intents.size())));
     }
 }

@@ -1,6 +1,9 @@
 package dev.windlass.kafka;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -12,6 +15,7 @@ import org.apache.kafka.common.KafkaException;
  * position, and its metadata is a line of words:
  *
  * <pre>
+ * windlass 4 TOPIC_ID OFFSET LEADER_EPOCH [EPOCH:REACHED,]... TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
  * windlass 3 TOPIC_ID OFFSET TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
  * windlass 2 TIME LAST_TIME [KEY END_OFFSET]...
  * windlass 1 TIME LAST_TIME [KEY END_OFFSET]
@@ -21,11 +25,16 @@ import org.apache.kafka.common.KafkaException;
  */
 record Commits(String topic, String topicId, String group) {
     private static final String MARK = "windlass";
-    private static final String VERSION = "3";
+    private static final String VERSION = "4";
 
     OffsetAndMetadata write(Bookmark bookmark) {
         StringJoiner words = new StringJoiner(" ").add(MARK).add(VERSION).add(topicId);
-        words.add(bookmark.offset() + " " + bookmark.time() + " " + bookmark.lastTime());
+        Progress progress = bookmark.progress();
+        words.add(bookmark.offset() + " " + progress.leaderEpoch());
+        words.add(progress.reached().stream()
+                .map(end -> end.epoch() + ":" + end.offset() + ",")
+                .collect(joining()));
+        words.add(bookmark.time() + " " + bookmark.lastTime());
         for (Bookmark.Intent intent : bookmark.intents()) {
             words.add(intent.key() + " " + intent.end().offset() + " "
                     + intent.end().epoch());
@@ -39,9 +48,11 @@ record Commits(String topic, String topicId, String group) {
         if (!words.getFirst().equals(MARK) || words.size() == 1) {
             return Optional.empty();
         }
+        Position position = Position.of(commit);
         return switch (words.get(1)) {
-            case "1", "2" -> Optional.of(bookmark(commit, words.subList(2, words.size()), /* hasEpochs= */ false));
-            case VERSION -> {
+            case "1", "2" ->
+                Optional.of(bookmark(Progress.upTo(position), words.subList(2, words.size()), /* hasEpochs= */ false));
+            case "3", VERSION -> {
                 if (Long.parseLong(words.get(3)) != commit.offset()) {
                     yield Optional.empty();
                 }
@@ -50,7 +61,12 @@ record Commits(String topic, String topicId, String group) {
                             "The group's offsets are from another topic named '%s', so they do not tell what has been read of this one. To read it all: %s"
                                     .formatted(topic, resetCommand(topic, "--to-earliest")));
                 }
-                yield Optional.of(bookmark(commit, words.subList(4, words.size()), /* hasEpochs= */ true));
+                boolean isCurrent = words.get(1).equals(VERSION);
+                Progress progress = isCurrent
+                        ? new Progress(position, Integer.parseInt(words.get(4)), reached(words.get(5)))
+                        : Progress.upTo(position);
+                yield Optional.of(
+                        bookmark(progress, words.subList(isCurrent ? 6 : 4, words.size()), /* hasEpochs= */ true));
             }
             default ->
                 throw new KafkaException(
@@ -64,12 +80,20 @@ record Commits(String topic, String topicId, String group) {
                 .formatted(group, scope, target);
     }
 
-    private static Bookmark bookmark(OffsetAndMetadata commit, List<String> words, boolean hasEpochs) {
+    private static List<Position> reached(String word) {
+        return Arrays.stream(word.split(",", -1))
+                .filter(pair -> !pair.isEmpty())
+                .map(pair -> pair.split(":", -1))
+                .map(pair -> new Position(Long.parseLong(pair[1]), Integer.parseInt(pair[0])))
+                .toList();
+    }
+
+    private static Bookmark bookmark(Progress progress, List<String> words, boolean hasEpochs) {
         List<Bookmark.Intent> intents = new ArrayList<>();
         for (int word = 2; word < words.size(); word += hasEpochs ? 3 : 2) {
             int epoch = hasEpochs ? Integer.parseInt(words.get(word + 2)) : Position.NO_EPOCH;
             intents.add(new Bookmark.Intent(words.get(word), new Position(Long.parseLong(words.get(word + 1)), epoch)));
         }
-        return new Bookmark(Position.of(commit), Long.parseLong(words.get(0)), Long.parseLong(words.get(1)), intents);
+        return new Bookmark(progress, Long.parseLong(words.get(0)), Long.parseLong(words.get(1)), intents);
     }
 }

@@ -5,16 +5,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One assigned partition: its bookmark, and the records fetched from there on. */
+/** One partition under one leader: its bookmark, and the records fetched from there on. */
 final class Feed {
-    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final long MAX_BYTES = 16 << 20;
 
     /** They take about 1 KiB of a commit's metadata, of which a broker allows 4 KiB by default. */
@@ -26,14 +20,15 @@ final class Feed {
     /** The records after those of the parcels. */
     private final List<ConsumerRecord<byte[], byte[]>> loose = new ArrayList<>();
 
-    private final TopicPartition partition;
+    private final LeaderLog log;
     private Bookmark bookmark;
     private Position position;
     private long bytes;
-    private @Nullable LogBreak logBreak;
+    private boolean ended;
 
-    Feed(TopicPartition partition, Bookmark bookmark) {
-        this.partition = partition;
+    /** The bookmark must be {@linkplain Bookmark#in in} the log. */
+    Feed(LeaderLog log, Bookmark bookmark) {
+        this.log = log;
         this.bookmark = bookmark;
         position = bookmark.position();
     }
@@ -47,57 +42,49 @@ final class Feed {
         return parcels;
     }
 
-    /** Returns the offset that is fetched next. */
-    long fetchOffset() {
-        return position.offset();
-    }
-
-    /** Adds records. The position may be past the last, because a transaction's markers take offsets too. */
-    void add(List<ConsumerRecord<byte[], byte[]>> records, Position nextPosition) {
-        if (awaitsIntendedRecords()) {
-            records.stream()
-                    .filter(record -> bookmark.intents().stream()
-                            .anyMatch(intent -> intent.end().isOverwrittenBy(record)))
-                    .findFirst()
-                    .ifPresent(record -> giveUpFrom(record.offset()));
+    /**
+     * Adds records as far as they are this log's, and ends at the first that is not.
+     *
+     * @param next may lie past the last record, because a transaction's markers take offsets too
+     */
+    void add(List<ConsumerRecord<byte[], byte[]>> records, Position next) {
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            if (advanceTo(Position.after(record))) {
+                loose.add(record);
+                bytes += bytesOf(record);
+            }
         }
-        loose.addAll(records);
-        bytes += bytesOf(records);
-        position = nextPosition;
+        if (next.offset() > position.offset()) {
+            var _ = advanceTo(next);
+        }
         pack();
     }
 
+    private boolean advanceTo(Position place) {
+        ended |= !log.leadsTo(place);
+        if (!ended) {
+            position = place;
+        }
+        return !ended;
+    }
+
     /** Tells whether a predecessor's batches have records that are not fetched yet. */
-    boolean awaitsIntendedRecords() {
+    private boolean awaitsIntendedRecords() {
         return position.offset() < bookmark.intendedUntil();
     }
 
     boolean wantsMore() {
-        return logBreak == null && (awaitsIntendedRecords() || (loose.size() < Batch.SAFE_LINKS && bytes < MAX_BYTES));
-    }
-
-    /** Stops waiting for the intended records from an offset on, which Kafka has lost. */
-    void giveUpFrom(long lostOffset) {
-        if (lostOffset < bookmark.intendedUntil()) {
-            LOG.warn(
-                    "Kafka has lost offsets {} to {} of {}, which were on their way to the cluster and may not have arrived",
-                    lostOffset,
-                    bookmark.intendedUntil() - 1,
-                    partition);
-            bookmark = bookmark.intendingOnlyBefore(lostOffset);
-            pack();
-        }
+        return !ended && (awaitsIntendedRecords() || (loose.size() < Batch.SAFE_LINKS && bytes < MAX_BYTES));
     }
 
     /** Fetches no more. The records that are here may be the last copies, so they are still delivered. */
-    void endAt(LogBreak reached) {
-        logBreak = reached;
-        giveUpFrom(position.offset());
+    void end() {
+        ended = true;
     }
 
-    /** Returns what ended the feed, once every record before that is settled. */
-    Optional<LogBreak> end() {
-        return Optional.ofNullable(logBreak).filter(_ -> isEmpty());
+    /** Tells whether the feed has ended, and has delivered all that it can. */
+    boolean isSpent() {
+        return ended && parcels.isEmpty() && (loose.isEmpty() || awaitsIntendedRecords());
     }
 
     /**
@@ -113,15 +100,21 @@ final class Feed {
                         && intents == parcels.size()
                         && loose.size() >= Batch.SAFE_LINKS;
         if (isDue) {
-            Position end = Position.after(loose.get(Math.min(loose.size(), Batch.SAFE_LINKS) - 1));
-            bookmark = bookmark.intending(Bookmark.Intent.until(end));
+            // Within one epoch, so that any later log shows exactly how much of the batch it still has.
+            int last = Math.min(loose.size(), Batch.SAFE_LINKS) - 1;
+            while (!loose.get(last).leaderEpoch().equals(loose.getFirst().leaderEpoch())) {
+                last--;
+            }
+            bookmark = bookmark.intending(Bookmark.Intent.until(Position.after(loose.get(last))));
             pack();
         }
     }
 
     /** Moves on past the oldest batch, which has its verdict. */
     void settle(Delivery.Outcome outcome) {
-        bytes -= bytesOf(parcels.removeFirst().records());
+        bytes -= parcels.removeFirst().records().stream()
+                .mapToLong(Feed::bytesOf)
+                .sum();
         bookmark = bookmark.settling(outcome.shownTimes());
         pack();
     }
@@ -137,19 +130,12 @@ final class Feed {
             loose.subList(0, records.size()).clear();
             parcels.add(new Parcel(intent, records));
         }
-        if (isEmpty()) {
+        if (intents.isEmpty() && loose.isEmpty()) {
             bookmark = bookmark.movedTo(position);
         }
     }
 
-    private boolean isEmpty() {
-        return bookmark.intents().isEmpty() && loose.isEmpty();
-    }
-
-    private static long bytesOf(List<ConsumerRecord<byte[], byte[]>> records) {
-        return records.stream()
-                .mapToLong(record ->
-                        (long) Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize()))
-                .sum();
+    private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
+        return (long) Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
     }
 }

@@ -7,20 +7,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The partitions that this member of the group reads. A partition that is taken away is simply forgotten. */
+/**
+ * The partitions that this member of the group reads. A partition waits until its leader's log has been surveyed, and is
+ * then read by a feed. At any sign that the log may have changed, the feed delivers what it holds and the partition waits
+ * again. A partition that is taken away is simply forgotten.
+ */
 final class Feeds implements ConsumerRebalanceListener {
     private static final Logger LOG = LoggerFactory.getLogger(Feeds.class);
     private static final Duration QUIET_POLL = Duration.ofMillis(50);
@@ -29,15 +34,26 @@ final class Feeds implements ConsumerRebalanceListener {
     private static final Duration BUSY_POLL = Duration.ofMillis(5);
 
     private final Consumer<byte[], byte[]> consumer;
+    private final LogProbe probe;
     private final Topics topics;
     private final Commits commits;
+    private final Leaders leaders;
     private final Map<TopicPartition, Feed> feeds = new HashMap<>();
+
+    /** With no bookmark, the group has never read the partition. */
+    private final Map<TopicPartition, Optional<Bookmark>> waiting = new HashMap<>();
+
     private final Map<TopicPartition, Bookmark> committed = new HashMap<>();
 
-    Feeds(Consumer<byte[], byte[]> consumer, Topics topics, Commits commits) {
+    /** The latest epoch among each partition's fetched records, of which a deposed leader knows nothing. */
+    private final Map<TopicPartition, Integer> fetchedEpochs = new HashMap<>();
+
+    Feeds(Consumer<byte[], byte[]> consumer, LogProbe probe, Topics topics, Commits commits) {
         this.consumer = consumer;
+        this.probe = probe;
         this.topics = topics;
         this.commits = commits;
+        leaders = new Leaders(topics);
     }
 
     Collection<Feed> all() {
@@ -51,15 +67,17 @@ final class Feeds implements ConsumerRebalanceListener {
 
     /** Fetches what arrives within a moment, until each feed has enough for another batch. */
     void fetch() throws InterruptedException {
-        openAssigned();
-        passBreaks();
+        admitAssigned();
+        retireSpent();
+        followLeaders();
         try {
             poll();
-            giveUpLostBatches();
         } catch (NoOffsetForPartitionException _) {
-            // The poll brought a partition that has no commit, and the next call opens it.
+            // The poll brought a partition that has no commit, and the next call admits it.
         } catch (OffsetOutOfRangeException refusal) {
-            endFeeds(refusal);
+            refusal.offsetOutOfRangePartitions().keySet().stream()
+                    .filter(consumer.assignment()::contains)
+                    .forEach(this::end);
         }
     }
 
@@ -78,6 +96,7 @@ final class Feeds implements ConsumerRebalanceListener {
                 OffsetAndMetadata next = records.nextOffsets().get(partition);
                 if (next != null) {
                     feed.add(records.records(partition), Position.of(next));
+                    fetchedEpochs.merge(partition, Position.of(next).epoch(), Math::max);
                 }
             });
             if (records.isEmpty()) {
@@ -86,22 +105,21 @@ final class Feeds implements ConsumerRebalanceListener {
         }
     }
 
-    /** Starts new partitions at their bookmarks. This may time out, so it is not done inside a rebalance. */
-    private void openAssigned() {
+    /** Reads the bookmarks of new partitions. This may time out, so it is not done inside a rebalance. */
+    private void admitAssigned() {
         Set<TopicPartition> assigned = new HashSet<>(consumer.assignment());
         assigned.removeAll(feeds.keySet());
+        assigned.removeAll(waiting.keySet());
         if (assigned.isEmpty()) {
             return;
         }
         Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(assigned);
         for (TopicPartition partition : assigned) {
-            OffsetAndMetadata commit = found.get(partition);
-            if (commit == null) {
-                consumer.beginningOffsets(List.of(partition))
-                        .forEach((_, start) -> open(partition, Bookmark.at(start)));
-            } else {
-                open(partition, commits.read(commit).orElseGet(() -> adopt(partition, commit.offset())));
-            }
+            waiting.put(
+                    partition,
+                    Optional.ofNullable(found.get(partition))
+                            .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset()))));
+            park(partition);
         }
     }
 
@@ -110,57 +128,76 @@ final class Feeds implements ConsumerRebalanceListener {
         return Bookmark.at(offset);
     }
 
-    /** With the epoch, Kafka checks that its log still leads to this position. */
-    private void open(TopicPartition partition, Bookmark bookmark) {
-        consumer.seek(partition, bookmark.position().with(""));
-        feeds.put(partition, new Feed(partition, bookmark));
+    private void end(TopicPartition partition) {
+        Feed feed = feeds.get(partition);
+        if (feed != null) {
+            feed.end();
+        }
+        park(partition);
     }
 
-    /** A log that ends inside an intended batch has lost the rest, and on a quiet partition nothing else shows it. */
-    private void giveUpLostBatches() {
-        feeds.forEach((partition, feed) -> {
-            // The lag costs no request. But only the end offset never falls back after a clean change of leader.
-            if (feed.awaitsIntendedRecords()
-                    && consumer.currentLag(partition).equals(OptionalLong.of(0))
-                    && consumer.endOffsets(List.of(partition), Topics.END_OFFSET_PATIENCE)
-                            .containsValue(feed.fetchOffset())) {
-                feed.giveUpFrom(feed.fetchOffset());
+    /** A position that is missing, or that the consumer finds fault with, would fail the polls of all partitions. */
+    private void park(TopicPartition partition) {
+        consumer.pause(List.of(partition));
+        consumer.seek(partition, 0);
+    }
+
+    private void retireSpent() throws InterruptedException {
+        for (var entry : Map.copyOf(feeds).entrySet()) {
+            if (entry.getValue().isSpent()) {
+                commit();
+                end(entry.getKey());
+                feeds.remove(entry.getKey());
+                waiting.put(entry.getKey(), Optional.of(entry.getValue().bookmark()));
             }
-        });
+        }
     }
 
-    private void endFeeds(OffsetOutOfRangeException refusal) throws InterruptedException {
-        topics.requireSameTopic(commits);
-        refusal.offsetOutOfRangePartitions().forEach((partition, offset) -> {
+    /** Ends the feeds whose leader has been replaced, and opens the waiting partitions whose leader answers. */
+    private void followLeaders() throws InterruptedException {
+        for (var answer : leaders.poll(consumer.assignment()).entrySet()) {
+            TopicPartition partition = answer.getKey();
             Feed feed = feeds.get(partition);
-            // The refusal may be of an earlier position. One that still holds comes again.
-            if (feed != null && feed.fetchOffset() == offset) {
-                feed.endAt(LogBreak.of(refusal, partition, offset, consumer, commits));
-                // With no epoch there is nothing to check, or every poll would fail until the feed has run out.
-                consumer.seek(partition, offset);
+            if (feed == null) {
+                open(partition, Math.max(answer.getValue(), fetchedEpochs.getOrDefault(partition, Position.NO_EPOCH)));
+            } else if (answer.getValue() > feed.bookmark().progress().leaderEpoch()) {
+                end(partition);
             }
-        });
+        }
     }
 
-    /** Goes on with the partitions whose feeds have run out, or stops the source. */
-    private void passBreaks() throws InterruptedException {
-        for (TopicPartition partition : List.copyOf(feeds.keySet())) {
-            Feed feed = Objects.requireNonNull(feeds.get(partition));
-            switch (feed.end().orElse(null)) {
-                case null -> {}
-                case LogBreak.Truncated(Position divergence) -> {
-                    LOG.warn(
-                            "Kafka has cut {} back from offset {} or later to {}. Reading goes on from there",
-                            partition,
-                            feed.fetchOffset(),
-                            divergence.offset());
-                    open(partition, feed.bookmark().movedTo(divergence));
-                }
-                case LogBreak.Unbridgeable(String explanation) -> {
-                    commit();
-                    throw new KafkaException(explanation);
-                }
-            }
+    private void open(TopicPartition partition, int leaderEpoch) throws InterruptedException {
+        Optional<Bookmark> known = Objects.requireNonNull(waiting.get(partition));
+        LeaderLog log;
+        try {
+            log = probe.survey(partition, known.map(Bookmark::progress).orElse(null), leaderEpoch);
+        } catch (RetriableException e) {
+            LOG.info("Will try again: {}", e.getMessage());
+            return;
+        }
+        Bookmark before = known.orElseGet(() -> Bookmark.at(log.firstUnread().offset()));
+        Bookmark after = before.in(log);
+        logChange(partition, before, after);
+        consumer.seek(partition, after.offset());
+        waiting.remove(partition);
+        feeds.put(partition, new Feed(log, after));
+    }
+
+    private static void logChange(TopicPartition partition, Bookmark before, Bookmark after) {
+        Position read = before.position();
+        if (read.offset() != after.offset() || (read.hasEpoch() && !read.equals(after.position()))) {
+            LOG.warn(
+                    "Kafka has lost records of {}, which was read to offset {}. Reading goes on at {}, its first unread record",
+                    partition,
+                    read.offset(),
+                    after.offset());
+        }
+        if (!before.intents().equals(after.intents())) {
+            LOG.warn(
+                    "Kafka has lost offsets {} to {} of {}, which were on their way to the cluster and may not have arrived",
+                    after.intents().isEmpty() ? before.offset() : after.intendedUntil(),
+                    before.intendedUntil() - 1,
+                    partition);
         }
     }
 
@@ -189,7 +226,6 @@ final class Feeds implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        partitions.forEach(feeds::remove);
-        partitions.forEach(committed::remove);
+        Stream.of(feeds, waiting, committed, fetchedEpochs).forEach(map -> partitions.forEach(map::remove));
     }
 }

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * again, so the cluster counts them once. A member that has lost a partition cannot commit, and so can never send a batch
  * that its successor does not know of.
  *
- * <p>Kafka may lose or delete records meanwhile: see {@link Position} and {@link LogBreak}.
+ * <p>Kafka may lose or delete records meanwhile: see {@link Progress} and {@link LeaderLog}.
  *
  * <p>The source also decides when windows may close: see {@link Watermark}.
  */
@@ -71,8 +71,9 @@ public final class KafkaSource {
             Commits commits = topics.prepare();
             Closer closer = new Closer(settings, client, topics, commits, cluster);
             try (Consumer<byte[], byte[]> consumer = newConsumer();
+                    LogProbe probe = new LogProbe(settings, topics, commits);
                     DeadLetters deadLetters = new DeadLetters(settings)) {
-                Feeds feeds = new Feeds(consumer, topics, commits);
+                Feeds feeds = new Feeds(consumer, probe, topics, commits);
                 consumer.subscribe(List.of(settings.topic()), feeds);
                 try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
                     while (!stopping) {

@@ -5,8 +5,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
- * A place between two records. An offset alone does not name one, because a broker that has lost the end of its log
- * gives those offsets to new records. It writes them in a later leader epoch.
+ * A place between two records. An offset alone does not name one, because a leader that lacks the end of the log gives
+ * those offsets to new records. But an epoch has one leader, which only appends. So two logs that have a record of the
+ * same offset and epoch are the same up to that record.
  *
  * @param offset that of the next record
  * @param epoch the leader epoch of the record before
@@ -26,12 +27,11 @@ record Position(long offset, int epoch) {
         return new Position(record.offset() + 1, record.leaderEpoch().orElse(NO_EPOCH));
     }
 
-    /** Tells whether a record lies before this position, but was written after it was taken. */
-    boolean isOverwrittenBy(ConsumerRecord<?, ?> record) {
-        return record.offset() < offset && epoch != NO_EPOCH && after(record).epoch > epoch;
+    boolean hasEpoch() {
+        return epoch != NO_EPOCH;
     }
 
     OffsetAndMetadata with(String metadata) {
-        return new OffsetAndMetadata(offset, epoch == NO_EPOCH ? Optional.empty() : Optional.of(epoch), metadata);
+        return new OffsetAndMetadata(offset, hasEpoch() ? Optional.of(epoch) : Optional.empty(), metadata);
     }
 }

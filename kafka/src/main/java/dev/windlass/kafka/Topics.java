@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -19,8 +21,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -28,9 +30,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 /** Asks the brokers about the topic as a whole, including partitions that other members of the group read. */
 final class Topics implements AutoCloseable {
     static final Duration END_OFFSET_PATIENCE = Duration.ofSeconds(1);
-
-    private static final int ANSWER_MILLIS = 15_000;
-    private static final long UNREACHABLE = Long.MAX_VALUE;
+    static final Duration ANSWER_PATIENCE = Duration.ofSeconds(15);
 
     private final Admin admin;
     private final SourceSettings settings;
@@ -88,7 +88,8 @@ final class Topics implements AutoCloseable {
     private Optional<String> idOf(String topic) throws InterruptedException, ExecutionException {
         try {
             return admin
-                    .describeTopics(List.of(topic), new DescribeTopicsOptions().timeoutMs(ANSWER_MILLIS))
+                    .describeTopics(
+                            List.of(topic), new DescribeTopicsOptions().timeoutMs((int) ANSWER_PATIENCE.toMillis()))
                     .allTopicNames()
                     .get()
                     .values()
@@ -113,32 +114,49 @@ final class Topics implements AutoCloseable {
                 .map(info -> new TopicPartition(info.topic(), info.partition()))
                 .collect(Collectors.toSet());
         Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(partitions);
-        // With the default isolation, a partition with a transaction still open has not caught up.
-        ListOffsetsResult ends = admin.listOffsets(
-                partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.latest())),
-                new ListOffsetsOptions().timeoutMs((int) END_OFFSET_PATIENCE.toMillis()));
+        Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
         List<Watermark.Sighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata commit = found.get(partition);
             Bookmark bookmark = commit == null
                     ? Bookmark.at(0)
                     : commits.read(commit).orElseGet(() -> Bookmark.at(commit.offset()));
-            long end = endOf(ends.partitionResult(partition));
-            boolean sending = !bookmark.intents().isEmpty() && end != UNREACHABLE;
-            // A bookmark past the end means a truncation, after which any record may be new.
+            Optional<Position> end = reachable(Objects.requireNonNull(ends.get(partition)));
+            boolean sending = !bookmark.intents().isEmpty() && end.isPresent();
+            // Under another leader, the same offsets may hold other records.
+            Position read = new Position(bookmark.offset(), bookmark.progress().leaderEpoch());
             sightings.add(new Watermark.Sighting(
-                    partition.partition(), bookmark.offset(), bookmark.time(), bookmark.offset() == end, sending));
+                    partition.partition(), bookmark.offset(), bookmark.time(), end.equals(Optional.of(read)), sending));
         }
         return sightings;
     }
 
+    /** Asks where partitions end, and for the epochs of their leaders. An open transaction's records count. */
+    Map<TopicPartition, Future<Position>> ends(Set<TopicPartition> partitions, Duration patience) {
+        ListOffsetsResult ends = admin.listOffsets(
+                partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.latest())),
+                new ListOffsetsOptions().timeoutMs((int) patience.toMillis()));
+        return partitions.stream()
+                .collect(toMap(
+                        partition -> partition,
+                        partition -> ends.partitionResult(partition)
+                                .thenApply(end -> new Position(
+                                        end.offset(), end.leaderEpoch().orElse(Position.NO_EPOCH)))));
+    }
+
+    Position endOf(TopicPartition partition, Duration patience) throws InterruptedException {
+        return reachable(
+                        Objects.requireNonNull(ends(Set.of(partition), patience).get(partition)))
+                .orElseThrow(() -> new LeaderNotAvailableException("The leader of " + partition + " does not answer"));
+    }
+
     /** A partition that cannot be reached may hold anything. */
-    private static long endOf(KafkaFuture<ListOffsetsResult.ListOffsetsResultInfo> end) throws InterruptedException {
+    private static Optional<Position> reachable(Future<Position> end) throws InterruptedException {
         try {
-            return end.get().offset();
+            return Optional.of(end.get());
         } catch (ExecutionException e) {
             if (e.getCause() instanceof RetriableException) {
-                return UNREACHABLE;
+                return Optional.empty();
             }
             throw new KafkaException("Cannot read the topic's end offsets", e.getCause());
         }

@@ -9,35 +9,61 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
-/** A real Kafka broker, with its controller, inside the test's JVM. */
+/** A real Kafka broker inside the test's JVM. The first of a cluster is also its controller. */
 final class Broker implements AutoCloseable {
     private final Path folder = Files.createTempDirectory("broker");
     private final Properties properties = new Properties();
-    private final int port;
-    private KafkaRaftServer server;
+    private final int port = FreePorts.forNodes(1);
+    private final int id;
+    private final Uuid clusterId;
+    private final int controllerPort;
+    private @Nullable KafkaRaftServer server;
+    private CompletableFuture<?> shutdown = CompletableFuture.completedFuture(true);
 
     Broker() throws IOException {
-        port = FreePorts.forNodes(1);
-        int controllerPort = port + 1;
+        id = 1;
+        clusterId = Uuid.randomUuid();
+        controllerPort = port + 1;
+        formatAndStart("broker,controller", ",CONTROLLER://127.0.0.1:" + controllerPort);
+    }
+
+    /** Adds a broker to the cluster of another. */
+    Broker(int id, Broker first) throws IOException {
+        this.id = id;
+        clusterId = first.clusterId;
+        controllerPort = first.controllerPort;
+        formatAndStart("broker", "");
+    }
+
+    private void formatAndStart(String roles, String controllerListener) throws IOException {
         String config = """
-                node.id=1
-                process.roles=broker,controller
-                listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+                node.id=%d
+                process.roles=%s
+                listeners=PLAINTEXT://127.0.0.1:%d%s
                 controller.listener.names=CONTROLLER
-                controller.quorum.voters=1@127.0.0.1:%2$d
-                log.dirs=%3$s/logs
+                controller.quorum.voters=1@127.0.0.1:%d
+                log.dirs=%s/logs
+                broker.heartbeat.interval.ms=100
+                broker.session.timeout.ms=2000
+                auto.leader.rebalance.enable=false
+                replica.fetch.backoff.ms=50
+                log.cleaner.dedupe.buffer.size=2097152
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
                 transaction.state.log.replication.factor=1
@@ -47,18 +73,19 @@ final class Broker implements AutoCloseable {
                 group.initial.rebalance.delay.ms=0
                 group.consumer.heartbeat.interval.ms=100
                 group.consumer.min.heartbeat.interval.ms=100
-                """.formatted(port, controllerPort, folder);
+                """.formatted(id, roles, port, controllerListener, controllerPort, folder);
         Path file = Files.writeString(folder.resolve("server.properties"), config);
         StorageTool.execute(
-                new String[] {"format", "--config", file.toString(), "--cluster-id=" + Uuid.randomUuid()},
+                new String[] {"format", "--config", file.toString(), "--cluster-id=" + clusterId},
                 new PrintStream(OutputStream.nullOutputStream()));
         properties.load(new StringReader(config));
         start();
     }
 
     /** Restarts the broker without the end of a topic's first partition, as after a power cut. A batch must start there. */
-    void truncate(String topic, long offset) throws IOException {
+    void truncate(String topic, long offset) throws IOException, InterruptedException {
         stop();
+        shutdown.join();
         Path logs = folder.resolve("logs");
         try (FileChannel segment = FileChannel.open(logs.resolve(topic + "-0/00000000000000000000.log"), READ, WRITE)) {
             // A batch starts with its first offset and the length of its rest.
@@ -75,14 +102,36 @@ final class Broker implements AutoCloseable {
         start();
     }
 
-    private void stop() {
-        server.shutdown();
-        server.awaitShutdown();
+    /** Returns once the broker answers no more. The rest of its shutdown takes seconds, and goes on meanwhile. */
+    void stop() throws InterruptedException {
+        KafkaRaftServer running = server;
+        if (running != null) {
+            server = null;
+            shutdown = CompletableFuture.runAsync(running::shutdown, Thread.ofPlatform()::start);
+            while (!shutdown.isDone() && isListening()) {
+                Thread.sleep(10);
+            }
+        }
     }
 
-    private void start() {
-        server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
-        server.startup();
+    private boolean isListening() {
+        try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    void start() {
+        if (server == null) {
+            shutdown.join();
+            server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
+            server.startup();
+        }
+    }
+
+    int id() {
+        return id;
     }
 
     String bootstrapServers() {
@@ -91,7 +140,10 @@ final class Broker implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        stop();
+        if (server != null) {
+            server.shutdown();
+        }
+        shutdown.join();
         Utils.delete(folder.toFile());
     }
 }

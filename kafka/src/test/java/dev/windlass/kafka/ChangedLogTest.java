@@ -12,10 +12,12 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,24 @@ class ChangedLogTest extends SourceFixture {
 
         await(() -> committedOffsets() == 250);
         assertThat(cluster.accepted()).isEqualTo(ids(350));
+    }
+
+    /** Another member of the group decides by these sightings, and must not let the new records' window close. */
+    @Test
+    void aPartitionThatIsRefilledUpToItsBookmarkHasNotCaughtUp() throws Exception {
+        produce(0, 0, 100, 0);
+        produce(0, 100, 200, 0);
+        readUpTo(200);
+        broker.truncate(topic, 100);
+        produce(0, 200, 300, 0);
+
+        kafka.put("group.id", topic);
+        try (Topics topics = new Topics(settings(NEVER, NEVER));
+                var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+            assertThat(topics.sightings(consumer, topics.prepare()))
+                    .filteredOn(sighting -> sighting.partition() == 0)
+                    .containsExactly(new Watermark.Sighting(0, 200, 0, false, false));
+        }
     }
 
     @Test
@@ -219,21 +239,6 @@ class ChangedLogTest extends SourceFixture {
 
         assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("another topic", "--reset-offsets");
         assertThat(cluster.accepted()).isEqualTo(ids(10));
-    }
-
-    private void readUpTo(long offset) throws Exception {
-        Running running = start(NEVER, NEVER);
-        await(() -> committedOffsets() == offset);
-        running.stop();
-    }
-
-    /** Stops a source whose last batch the cluster has accepted, before it has heard so. */
-    private void leaveUnfinished(int accepted) throws Exception {
-        cluster.losesReply = () -> true;
-        Running running = start(NEVER, NEVER);
-        await(() -> cluster.accepted().size() == accepted);
-        running.stop();
-        cluster.losesReply = () -> false;
     }
 
     private String unconfirmed(long offset, int id) {

@@ -16,10 +16,13 @@ class CommitsTest {
         Bookmark bookmark = Bookmark.at(3)
                 .intending(Intent.until(new Position(5, 1)))
                 .settling(7, 8)
+                .in(new LeaderLog(2, new Position(5, 1), List.of(new Position(5, 1), new Position(9, 2))))
+                .movedTo(new Position(6, 2))
                 .intending(Intent.until(new Position(9, 2)))
                 .intending(Intent.until(Position.at(12)));
 
         assertThat(commits.read(commits.write(bookmark))).contains(bookmark);
+        assertThat(commits.read(commits.write(Bookmark.at(3)))).contains(Bookmark.at(3));
     }
 
     @Test
@@ -28,9 +31,13 @@ class CommitsTest {
         Intent second = new Intent("kafka-csv-2", Position.at(12));
 
         assertThat(commits.read(new OffsetAndMetadata(4, "windlass 1 5 6 kafka-1 9")))
-                .contains(new Bookmark(Position.at(4), 5, 6, List.of(first)));
+                .contains(new Bookmark(Progress.upTo(Position.at(4)), 5, 6, List.of(first)));
         assertThat(commits.read(new OffsetAndMetadata(4, "windlass 2 5 6 kafka-1 9 kafka-csv-2 12")))
-                .contains(new Bookmark(Position.at(4), 5, 6, List.of(first, second)));
+                .contains(new Bookmark(Progress.upTo(Position.at(4)), 5, 6, List.of(first, second)));
+        Position position = new Position(4, 1);
+        assertThat(commits.read(position.with("windlass 3 id 4 5 6 kafka-csv-3 9 2")))
+                .contains(new Bookmark(
+                        Progress.upTo(position), 5, 6, List.of(new Intent("kafka-csv-3", new Position(9, 2)))));
     }
 
     @Test
@@ -40,7 +47,7 @@ class CommitsTest {
 
     @Test
     void aNewerFormatIsRefused() {
-        assertThatThrownBy(() -> commits.read(new OffsetAndMetadata(4, "windlass 4 x")))
+        assertThatThrownBy(() -> commits.read(new OffsetAndMetadata(4, "windlass 5 x")))
                 .hasMessageContaining("newer");
     }
 }

@@ -87,10 +87,16 @@ abstract class SourceFixture {
         createTopicAndProducer();
     }
 
+    List<NewTopic> newTopics() {
+        return List.of(new NewTopic(topic, PARTITIONS, (short) 1));
+    }
+
     void createTopicAndProducer() throws Exception {
-        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 1)))
-                .all()
-                .get();
+        admin.createTopics(newTopics()).all().get();
+        createProducer();
+    }
+
+    void createProducer() {
         producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer());
         producer.partitionsFor(topic);
     }
@@ -119,6 +125,21 @@ abstract class SourceFixture {
         Thread.ofPlatform().start(task);
         sources.add(new Running(source, task));
         return sources.getLast();
+    }
+
+    void readUpTo(long offset) throws Exception {
+        Running running = start(NEVER, NEVER);
+        await(() -> committedOffsets() == offset);
+        running.stop();
+    }
+
+    /** Stops a source whose last batch the cluster has accepted, before it has heard so. */
+    void leaveUnfinished(int accepted) throws Exception {
+        cluster.losesReply = () -> true;
+        Running running = start(NEVER, NEVER);
+        await(() -> cluster.accepted().size() == accepted);
+        running.stop();
+        cluster.losesReply = () -> false;
     }
 
     /** Until the transaction ends, partition 1 has a record that no consumer can read. */

@@ -1,0 +1,61 @@
+package dev.windlass.kafka;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Which of a partition's records have been read. Unclean elections make the log a tree, whose branches can vanish and
+ * come back, so one position cannot tell that. A branch is made of leader epochs, and each is read from its start.
+ *
+ * @param position where reading goes on
+ * @param leaderEpoch the leader in whose log every record before the position is known to have been read
+ * @param reached how far each epoch has been read, in the order of epochs. Nothing has been read of a later epoch than the
+ *     first that is missing here. Of earlier ones, nothing is known.
+ */
+record Progress(Position position, int leaderEpoch, List<Position> reached) {
+    /** They take about 500 bytes of a commit's metadata. Only epochs that have records count. */
+    static final int MAX_EPOCHS = 32;
+
+    /** Takes all that lies before a position as read. */
+    static Progress upTo(Position position) {
+        return new Progress(position, Position.NO_EPOCH, List.of()).movedTo(position);
+    }
+
+    /** Moves to a place before which every record has been read. */
+    Progress movedTo(Position place) {
+        List<Position> ends = new ArrayList<>(reached);
+        if (place.hasEpoch() && place.offset() > reachedIn(place.epoch()).orElse(-1)) {
+            ends.removeIf(end -> end.epoch() == place.epoch());
+            ends.add(place);
+            ends.sort(Comparator.comparingInt(Position::epoch));
+        }
+        return new Progress(
+                place, leaderEpoch, List.copyOf(ends.subList(Math.max(0, ends.size() - MAX_EPOCHS), ends.size())));
+    }
+
+    Progress under(int newLeaderEpoch) {
+        return new Progress(position, newLeaderEpoch, reached);
+    }
+
+    /** Returns the offset up to which an epoch has been read, if any of it is known to have been. */
+    OptionalLong reachedIn(int epoch) {
+        return reached.stream()
+                .filter(end -> end.epoch() == epoch)
+                .mapToLong(Position::offset)
+                .findFirst();
+    }
+
+    /** Tells whether an epoch is too early to say how much of it has been read. */
+    boolean hasForgotten(int epoch) {
+        return !reached.isEmpty() && epoch < reached.getFirst().epoch();
+    }
+
+    /** Returns the latest epoch that the partition is known to have had. */
+    int latestEpoch() {
+        return Math.max(
+                leaderEpoch,
+                reached.isEmpty() ? Position.NO_EPOCH : reached.getLast().epoch());
+    }
+}
