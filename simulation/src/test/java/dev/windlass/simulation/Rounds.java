@@ -13,7 +13,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.platform.engine.DiscoverySelector;
 import org.junit.platform.engine.TestExecutionResult;
 import org.junit.platform.engine.support.descriptor.MethodSource;
@@ -34,6 +38,7 @@ public final class Rounds {
     private static final ScopedValue<Trial> CURRENT = ScopedValue.newInstance();
 
     private final Map<String, Tally> tallies = new ConcurrentSkipListMap<>();
+    private final ReadWriteLock jvm = new ReentrantReadWriteLock();
     private final boolean replays;
 
     private record Tally(LongAdder runs, LongAdder nanos, Queue<Long> failedRounds) {}
@@ -132,9 +137,16 @@ public final class Rounds {
             if (!tallies.containsKey(name(test))) {
                 return;
             }
-            long start = System.nanoTime();
             LauncherDiscoveryRequest request = request(selectMethod(test.getJavaClass(), test.getJavaMethod()));
-            ScopedValue.where(CURRENT, this).run(() -> LauncherFactory.create().execute(request, this));
+            Lock share = test.getJavaClass().isAnnotationPresent(Isolated.class) ? jvm.writeLock() : jvm.readLock();
+            share.lock();
+            long start = System.nanoTime();
+            try {
+                ScopedValue.where(CURRENT, this)
+                        .run(() -> LauncherFactory.create().execute(request, this));
+            } finally {
+                share.unlock();
+            }
             tally.nanos.add(System.nanoTime() - start);
             if (!reseeded && tally.failedRounds.isEmpty()) {
                 tallies.remove(name(test));

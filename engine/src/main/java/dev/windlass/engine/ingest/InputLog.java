@@ -234,6 +234,10 @@ public final class InputLog implements AutoCloseable {
         List<Part> parts =
                 node.fibers().compute(() -> Part.split(submission.records(), verdict::accepts, node.settings()));
         try {
+            // A restore begins once no node holds input, and nothing has counted this batch until now.
+            if (node.view().progress().isRestoring()) {
+                throw EngineException.unavailable("The cluster is being restored from a backup");
+            }
             admission.admit(submission.key(), parts);
         } catch (EngineException refusal) {
             inFlight.remove(submission.key());

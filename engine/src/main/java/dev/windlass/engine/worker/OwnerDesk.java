@@ -74,9 +74,6 @@ final class OwnerDesk {
         if (!view.isInContact()) {
             throw EngineException.unavailable("Node " + node.id() + " is not in contact with a coordinator");
         }
-        if (view.progress().isRestoring()) {
-            throw EngineException.unavailable("The cluster is being restored from a backup");
-        }
         return log.submit(request.submission());
     }
 

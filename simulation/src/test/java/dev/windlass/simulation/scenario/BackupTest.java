@@ -153,6 +153,22 @@ class BackupTest {
         });
     }
 
+    /** The batch reaches its owner first, which is still working on its rows when the restore asks for any input. */
+    @Test
+    void inputThatIsNotCountedYetWhenARestoreBeginsIsRefused() {
+        Backup backup = backUp(1, new Sums(40, 3, 2, true), 0);
+        Scenario s = scenario(1, backup.workload);
+        s.run(() -> {
+            Rows records = records(s, 0);
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setJobSlowdown(5_000));
+            CompletableFuture<Verdict> verdict = attempt(s, 0, node -> node.submit(submission("racing", records)));
+            CompletableFuture<Boolean> begun = attempt(s, 10, node -> begin(node, ID, backup));
+            s.world.sleep(20_000);
+
+            assertThat(verdict.isCompletedExceptionally()).isNotEqualTo(begun.isCompletedExceptionally());
+        });
+    }
+
     @Test
     void aBackupOfAnotherJobIsRefused() {
         Backup backup = backUp(1, new Sums(40, 3, 2, true), 0);

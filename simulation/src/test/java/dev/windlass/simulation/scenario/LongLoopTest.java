@@ -9,10 +9,12 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loops that are cut between supersteps, with their undelivered messages. */
+@Isolated("It measures the heap")
 class LongLoopTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 100})
