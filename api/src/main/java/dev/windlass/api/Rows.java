@@ -2,6 +2,7 @@ package dev.windlass.api;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 
 /**
  * A growable batch of rows in flat arrays. Not safe for use by several threads at once.
@@ -206,6 +207,13 @@ public final class Rows implements RowView {
     /** Returns how many bytes {@link #writeTo} writes, which is also about the memory that the rows need. */
     public long encodedBytes() {
         return (4L + endCount) * Integer.BYTES + (long) size * width * Long.BYTES + byteCount;
+    }
+
+    /** Returns the memory that the rows hold, spare room included, given what an array of so many bytes takes. */
+    public long heapBytes(LongUnaryOperator sizeOfArray) {
+        return sizeOfArray.applyAsLong((long) fields.length * Long.BYTES)
+                + sizeOfArray.applyAsLong((long) ends.length * Integer.BYTES)
+                + sizeOfArray.applyAsLong(bytes.length);
     }
 
     /** Writes the rows in the buffer's byte order. The layout is part of the stored formats. */

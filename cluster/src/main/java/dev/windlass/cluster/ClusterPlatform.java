@@ -12,6 +12,7 @@ import dev.windlass.cluster.metadata.ZooKeeperMetadata;
 import dev.windlass.cluster.metadata.ZooKeeperTls;
 import dev.windlass.cluster.network.NettyNetwork;
 import dev.windlass.cluster.resize.ListFollower;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
@@ -39,7 +40,7 @@ public final class ClusterPlatform implements AutoCloseable {
         void against(Metadata metadata) throws InterruptedException;
     }
 
-    private ClusterPlatform(NodeConfig config, long pageBytes, EntryCheck check)
+    private ClusterPlatform(NodeConfig config, long pageBytes, MemoryAccount memory, EntryCheck check)
             throws IOException, InterruptedException {
         config.tls().ifPresent(ZooKeeperTls::applyToProcess);
         KnownNodes known = config.known();
@@ -77,6 +78,7 @@ public final class ClusterPlatform implements AutoCloseable {
                     metadata,
                     scratch,
                     pages,
+                    memory,
                     disk,
                     known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -91,9 +93,9 @@ public final class ClusterPlatform implements AutoCloseable {
      * @param pageBytes what the node may spend on pages of state
      * @throws IOException with a message for the operator, such as that the data directory belongs to another node
      */
-    public static ClusterPlatform start(NodeConfig config, long pageBytes, EntryCheck check)
+    public static ClusterPlatform start(NodeConfig config, long pageBytes, MemoryAccount memory, EntryCheck check)
             throws IOException, InterruptedException {
-        return new ClusterPlatform(config, pageBytes, check);
+        return new ClusterPlatform(config, pageBytes, memory, check);
     }
 
     public Platform platform() {

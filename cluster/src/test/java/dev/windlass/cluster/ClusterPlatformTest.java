@@ -3,6 +3,7 @@ package dev.windlass.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.ports.FreePorts;
@@ -26,7 +27,7 @@ class ClusterPlatformTest {
     void aNodeResumesWithWhatItHadConfirmed() throws Exception {
         NodeConfig config = NodeConfig.onLoopback(0, 1, FreePorts.forNodes(1), directory.resolve("absent/node"));
         long ledgerId;
-        try (ClusterPlatform node = ClusterPlatform.start(config, 1 << 20, _ -> {})) {
+        try (ClusterPlatform node = ClusterPlatform.start(config, 1 << 20, MemoryAccount.unlimited(), _ -> {})) {
             Ledgers.Writer writer = node.platform().ledgers().create("owner").get();
             writer.append(VALUE).get();
             ledgerId = writer.id();
@@ -36,7 +37,7 @@ class ClusterPlatformTest {
                             .get())
                     .isTrue();
         }
-        try (ClusterPlatform node = ClusterPlatform.start(config, 1 << 20, _ -> {})) {
+        try (ClusterPlatform node = ClusterPlatform.start(config, 1 << 20, MemoryAccount.unlimited(), _ -> {})) {
             assertThat(node.platform()
                             .metadata()
                             .read("key")
@@ -56,7 +57,7 @@ class ClusterPlatformTest {
         int number = config.self().port(port);
         try (var _ = new ServerSocket(number, 1, InetAddress.getLoopbackAddress())) {
             assertThatIOException()
-                    .isThrownBy(() -> ClusterPlatform.start(config, 1 << 20, _ -> {}))
+                    .isThrownBy(() -> ClusterPlatform.start(config, 1 << 20, MemoryAccount.unlimited(), _ -> {}))
                     .withMessageContaining("cannot listen on 127.0.0.1, port " + number);
         }
     }

@@ -19,7 +19,9 @@ public final class EngineException extends RuntimeException {
         NOT_PUBLISHED,
         NO_LONGER_KEPT,
         /** The job's own code threw, or broke a limit. */
-        JOB_FAILED
+        JOB_FAILED,
+        /** The call needs more memory than a node can give to one. */
+        TOO_LARGE
     }
 
     private final Reason reason;

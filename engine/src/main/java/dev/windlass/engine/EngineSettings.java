@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param keptInputWindows how many of the latest windows keep their raw input
  * @param keyRetention how long an idempotency key keeps its verdict
  * @param maxSupersteps a loop that needs more fails
- * @param memoryBytes the heap that this node may use, from which its buffers are sized
+ * @param memoryBytes this node's heap beyond its fixed needs, from which its buffers are sized
  */
 public record EngineSettings(
         int nodes,

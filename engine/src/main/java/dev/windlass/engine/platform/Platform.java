@@ -1,5 +1,6 @@
 package dev.windlass.engine.platform;
 
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -17,5 +18,6 @@ public record Platform(
         Metadata metadata,
         Scratch scratch,
         PagePool pages,
+        MemoryAccount memory,
         Disk disk,
         Supplier<Lineup> lineup) {}

@@ -7,6 +7,7 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Storage;
 import dev.windlass.engine.loop.Catalog;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.wire.Rpc;
@@ -38,6 +39,10 @@ public record NodeContext(
 
     public Lineup lineup() {
         return platform.lineup().get();
+    }
+
+    public MemoryAccount memory() {
+        return platform.memory();
     }
 
     public Storage storage() {

@@ -12,6 +12,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.log.Outlines;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Disk;
 import dev.windlass.engine.platform.Ledgers;
@@ -70,6 +71,7 @@ final class Bench implements Ledgers.Reader {
                 null,
                 null,
                 pool,
+                MemoryAccount.unlimited(),
                 standIn(
                         Disk.class,
                         null,

@@ -1,15 +1,20 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.api.RowView;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
 import dev.windlass.server.http.Call;
+import dev.windlass.server.http.CallRoom;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.links.JsonValues;
 import dev.windlass.server.text.Excerpts;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,42 +29,72 @@ record Accounts(Backend backend) {
     /** What one account of an answer can take, with its id or label, as it is gathered from the partitions. */
     static final int BYTES_PER_RESULT = 2 * AccountId.MAX_BYTES;
 
-    private record Found(long window, Labels labels) {}
+    /** A lookup is made in slices, so that its questions and answers take little memory on any node. */
+    private static final int SLICE_ACCOUNTS = 1 << 15;
+
+    private static final int SLICE_TEXT_BYTES = 512 << 10;
+
+    /** The ids are copied into a request, into each partition's share of it, and into frames. */
+    private static final int QUESTION_COPIES = 3;
+
+    /** An id as an object in a set, apart from its text. */
+    private static final int SET_ENTRY_BYTES = 100;
+
+    private record Found(long window, List<Labels> slices) {}
 
     void one(Call call, Reply reply) {
         AccountId account = call.argument(AccountId::parse);
-        Found found = find(call, AccountIds.of(account));
-        if (found.labels().sizes()[0] == 0) {
+        Found found = find(call, List.of(AccountIds.of(account)));
+        Labels result = found.slices().getFirst();
+        if (result.sizes()[0] == 0) {
             throw unseen(account, found.window());
         }
         reply.writeJson(json -> {
             json.writeStartObject().writeNumberProperty("window", found.window());
-            writeResult(found.labels(), 0, json);
+            writeResult(result, 0, json);
             json.writeEndObject();
         });
     }
 
     void lookup(Call call, Reply reply) {
-        AccountIds accounts = call.jsonField("accounts", Accounts::readIds);
-        call.reserve((long) accounts.size() * BYTES_PER_RESULT);
-        Found found = find(call, accounts);
+        List<AccountIds> slices = call.jsonField("accounts", Accounts::readIds);
+        call.room().holdOnly(slices.stream().mapToLong(Accounts::bytesOf).sum());
+        Found found = find(call, slices);
         reply.writeJson(json -> {
             json.writeStartObject()
                     .writeNumberProperty("window", found.window())
                     .writeArrayPropertyStart("results");
-            for (int i = 0; i < accounts.size(); i++) {
-                json.writeStartObject();
-                writeResult(found.labels(), i, json);
-                json.writeEndObject();
+            for (Labels slice : found.slices()) {
+                for (int i = 0; i < slice.accounts().size(); i++) {
+                    json.writeStartObject();
+                    writeResult(slice, i, json);
+                    json.writeEndObject();
+                }
             }
             json.writeEndArray().writeEndObject();
         });
     }
 
-    private Found find(Call call, AccountIds accounts) {
+    private Found find(Call call, List<AccountIds> slices) {
         ComponentsJob job = backend.requireComponents();
         return backend.read(
-                call, window -> new Found(window.window(), job.reader(window).lookup(accounts)));
+                call,
+                window -> new Found(
+                        window.window(),
+                        slices.stream()
+                                .map(slice -> lookUp(slice, job.reader(window), call.room()))
+                                .toList()));
+    }
+
+    private static Labels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
+        room.expect((long) slice.size() * BYTES_PER_RESULT + QUESTION_COPIES * bytesOf(slice));
+        Labels found = reader.lookup(slice);
+        room.take(bytesOf(found.labels()) + (long) Long.BYTES * slice.size());
+        return found;
+    }
+
+    private static long bytesOf(AccountIds ids) {
+        return (long) ids.size() * 2 * Long.BYTES + ids.rows().bytes().length;
     }
 
     /** The {@code window} field tells this 404 from that for a window which is not published. */
@@ -70,23 +105,32 @@ record Accounts(Backend backend) {
 
     /** Returns the distinct ids of a body like that of a lookup, in their order. */
     static Set<AccountId> setInBody(Call call) {
-        AccountIds ids = call.jsonField("accounts", Accounts::readIds);
-        call.reserve((long) ids.size() * BYTES_PER_RESULT);
-        return IntStream.range(0, ids.size()).mapToObj(ids::get).collect(Collectors.toCollection(LinkedHashSet::new));
+        List<AccountIds> slices = call.jsonField("accounts", Accounts::readIds);
+        call.room()
+                .holdOnly(slices.stream()
+                        .mapToLong(slice -> 2 * bytesOf(slice) + (long) slice.size() * SET_ENTRY_BYTES)
+                        .sum());
+        return slices.stream()
+                .flatMap(ids -> IntStream.range(0, ids.size()).mapToObj(ids::get))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
-    private static AccountIds readIds(JsonParser array) {
+    private static List<AccountIds> readIds(JsonParser array) {
         if (array.currentToken() != JsonToken.START_ARRAY) {
             throw new IllegalArgumentException("accounts must be an array of ids");
         }
-        AccountIds ids = new AccountIds();
-        while (array.nextToken() != JsonToken.END_ARRAY) {
-            if (ids.size() == MAX_LOOKUP) {
+        List<AccountIds> slices = new ArrayList<>(List.of(new AccountIds()));
+        for (int count = 0; array.nextToken() != JsonToken.END_ARRAY; count++) {
+            if (count == MAX_LOOKUP) {
                 throw new Problem(413, "One call takes at most " + MAX_LOOKUP + " accounts");
             }
-            ids.add(JsonValues.account("accounts[" + ids.size() + "]", array));
+            RowView last = slices.getLast().rows();
+            if (last.size() == SLICE_ACCOUNTS || last.bytesOffset(last.size()) >= SLICE_TEXT_BYTES) {
+                slices.add(new AccountIds());
+            }
+            slices.getLast().add(JsonValues.account("accounts[" + count + "]", array));
         }
-        return ids;
+        return slices;
     }
 
     private static void writeResult(Labels found, int i, JsonGenerator json) {

@@ -21,8 +21,11 @@ import java.util.stream.Collectors;
 
 /** Hands out the parts of a backup, and takes them in again. Every call is safe to repeat. */
 record BackupParts(Backend backend) {
-    /** A body, what is decoded from it, and a copy on its way to another node. */
-    private static final int MEMORY_FACTOR = 4;
+    /** What a page's packed rows are decoded to, and a copy of that on its way to another node. */
+    private static final int BYTES_PER_PAGE_BYTE = 3;
+
+    /** A description's lists as objects, and as they are stored. */
+    private static final int BYTES_PER_DESCRIPTION_BYTE = 7;
 
     /** A page is read between the windows' loops. While those run without a break, a backup slows down and goes on. */
     private static final Duration GIVE_WAY = Duration.ofMillis(250);
@@ -33,6 +36,7 @@ record BackupParts(Backend backend) {
     record Wanted(long position) {}
 
     void describe(Call call, Reply reply) throws IOException {
+        call.room().take(Watching.BYTES_PER_CHANGE);
         Head head = backend.backups().head(backend.windowFor(call));
         boolean hasLists = backend.job().components().isPresent();
         Watchlists.All watchlists = hasLists ? backend.services().watchlists().read() : Watchlists.All.NONE;
@@ -52,7 +56,7 @@ record BackupParts(Backend backend) {
     void page(Call call, Reply reply) throws IOException {
         long window = call.requiredParameter("window", Numbers::parse);
         long position = call.parameter("position", Numbers::parse).orElse(Page.FIRST);
-        call.reserve(BYTES_PER_PAGE_READ);
+        call.room().expect(BYTES_PER_PAGE_READ);
         backend.engine().awaitIdle(GIVE_WAY);
         Page page = backend.backups().page(window, partition(call), position);
         byte[] bytes = page.encode();
@@ -87,7 +91,8 @@ record BackupParts(Backend backend) {
     }
 
     void load(Call call, Reply reply) {
-        byte[] body = call.body(MEMORY_FACTOR);
+        byte[] body = call.body();
+        call.room().take((long) BYTES_PER_PAGE_BYTE * body.length);
         Page page = Problem.onBadInput(() -> Page.decode(body));
         if (page.partition() < 0 || page.partition() >= backend.settings().partitions()) {
             throw Problem.badRequest("This cluster has no partition " + page.partition());
@@ -133,7 +138,8 @@ record BackupParts(Backend backend) {
     }
 
     private static Description description(Call call) {
-        byte[] body = call.body(2 * MEMORY_FACTOR);
+        byte[] body = call.body();
+        call.room().take((long) BYTES_PER_DESCRIPTION_BYTE * body.length);
         return Problem.onBadInput(() -> Description.fromJson(body));
     }
 }

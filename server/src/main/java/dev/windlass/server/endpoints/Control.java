@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows how the cluster is doing, and drives its clock. */
 record Control(Backend backend) {
+    /** A node in the status: as it arrives from the coordinator, and as it is shown. */
+    private static final int BYTES_PER_NODE = 512;
+
+    /** All series, as snapshots and as text. */
+    private static final int METRICS_BYTES = 256 << 10;
+
     record Status(
             boolean ready,
             boolean fullyReplicated,
@@ -55,6 +61,7 @@ record Control(Backend backend) {
     record Member(int id, NodeState state, String url, int partitions, String detail) {}
 
     void status(Call call, Reply reply) {
+        call.room().take(statusBytes());
         ClusterStatus cluster = backend.status();
         ClusterStatus.Reserves reserves = cluster.reserves();
         EngineSettings settings = backend.settings();
@@ -93,6 +100,7 @@ record Control(Backend backend) {
     }
 
     void metrics(Call call, Reply reply) throws IOException {
+        call.room().take(METRICS_BYTES + statusBytes());
         backend.metrics().write(reply.body(Metrics.MEDIA_TYPE));
     }
 
@@ -109,6 +117,10 @@ record Control(Backend backend) {
         }
         backend.engine().useWallClock();
         reply.json(Map.of("mode", mode));
+    }
+
+    private long statusBytes() {
+        return (long) backend.node().known().list().size() * BYTES_PER_NODE;
     }
 
     /** The coordinator's list of nodes may differ from this node's for a moment. */

@@ -48,11 +48,11 @@ final class Hubs {
     }
 
     void deny(Call call, Reply reply) throws InterruptedException {
-        reply.json(new Denied(backend.services().denyList().add(Accounts.setInBody(call))));
+        reply.json(new Denied(backend.services().denyList().add(Watching.accountsToChange(call))));
     }
 
     void allow(Call call, Reply reply) throws InterruptedException {
-        reply.json(new Denied(backend.services().denyList().remove(Accounts.setInBody(call))));
+        reply.json(new Denied(backend.services().denyList().remove(Watching.accountsToChange(call))));
     }
 
     /** A node counts one window at a time, which bounds the memory, scratch space and cores that counting takes. */

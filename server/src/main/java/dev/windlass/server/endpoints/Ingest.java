@@ -33,16 +33,18 @@ record Ingest(Backend backend) {
     /** On their way to the ledgers batches are in a node's heap several times, coming, going and waiting. */
     private static final int HEAP_PER_BATCH_BYTE = 8;
 
-    /** What a node with the smallest budget needs for itself, for the input that it has accepted, and for its passes. */
-    private static final long HEAP_NOT_FOR_BATCHES = 68 << 20;
+    /** What a node with the smallest budget needs for the input that it has accepted, and for its passes. */
+    private static final long HEAP_NOT_FOR_BATCHES = 44 << 20;
 
     /** The commands and the Kafka source send no more than this at once. */
     private static final long SMALLEST_LIMIT_BYTES = 4 << 20;
 
+    private record Received(long fingerprint, Batch batch) {}
+
     void links(Call call, Reply reply) throws InterruptedException {
         backend.requireComponents();
         Encoding encoding = encodingOf(call, List.of(Encoding.values()));
-        submit(call, reply, encoding, encoding.memoryFactor(), body -> encoding.decode(body, maxBatchBytes()));
+        submit(call, reply, encoding, body -> encoding.decode(body, maxBatchBytes(), call.room()::expect));
     }
 
     void records(Call call, Reply reply) throws InterruptedException {
@@ -51,15 +53,10 @@ record Ingest(Backend backend) {
         }
         Encoding encoding = encodingOf(call, List.of(Encoding.CSV, Encoding.JSON_LINES));
         RecordBodies bodies = new RecordBodies(new InputColumns(backend.plan()));
-        submit(
-                call,
-                reply,
-                encoding,
-                RecordBodies.MEMORY_FACTOR,
-                body -> bodies.decode(encoding, body, maxBatchBytes()));
+        submit(call, reply, encoding, body -> bodies.decode(encoding, body, maxBatchBytes(), call.room()::expect));
     }
 
-    private void submit(Call call, Reply reply, Encoding encoding, int memoryFactor, Function<byte[], Batch> decoder)
+    private void submit(Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder)
             throws InterruptedException {
         String key = call.header(KEY_HEADER, Ingest::checkKey)
                 .orElseGet(() -> UUID.randomUUID().toString());
@@ -67,11 +64,14 @@ record Ingest(Backend backend) {
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
         Engine engine = backend.engine();
 
-        byte[] body = call.body(memoryFactor, maxBatchBytes());
-        long fingerprint = encoding.fingerprint(body);
-        Batch batch = decode(body, decoder);
+        Received received = receive(call, encoding, decoder);
+        Batch batch = received.batch();
         AccountFilter.Outcome now = denyList(key).apply(batch.rows());
-        Verdict verdict = engine.submit(new Submission(key, fingerprint, now.allowed(batch.rows()), now.note(), until));
+        // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
+        int copies = now.denied().isEmpty() ? 2 : 3;
+        call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
+        Verdict verdict = engine.submit(
+                new Submission(key, received.fingerprint(), now.allowed(batch.rows()), now.note(), until));
         // The verdict may be that of an earlier request with this key, which met another list.
         BitSet denied = Arrays.equals(verdict.note(), now.note())
                 ? now.denied()
@@ -79,6 +79,12 @@ record Ingest(Backend backend) {
 
         reply.header(KEY_HEADER, key);
         reply.writeJson(json -> writeVerdicts(batch, denied, verdict, json));
+    }
+
+    /** The body is garbage once this has returned. */
+    private Received receive(Call call, Encoding encoding, Function<byte[], Batch> decoder) {
+        byte[] body = call.body(maxBatchBytes());
+        return new Received(encoding.fingerprint(body), decode(body, decoder));
     }
 
     private long maxBatchBytes() {

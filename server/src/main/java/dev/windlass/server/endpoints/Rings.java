@@ -17,6 +17,11 @@ record Rings(Backend backend) {
     private static final int DEFAULT_MEMBERS = 1_000;
     private static final int DEFAULT_LIMIT = 100;
 
+    /** Every partition offers its own first rings. Those with text for a label take more, and are counted as they arrive. */
+    private static final int BYTES_PER_OFFERED_RING = 48;
+
+    private static final int BYTES_PER_LINK = 500;
+
     record Members(
             long window,
             AccountId label,
@@ -42,7 +47,7 @@ record Rings(Backend backend) {
         int limit = limit(call, DEFAULT_MEMBERS, RingReader.MAX_MEMBERS);
         Optional<Cursor> cursor = call.parameter("cursor", Cursor::parse);
         long window = cursor.map(page -> page.windowFor(call)).orElseGet(() -> backend.windowFor(call));
-        call.reserve((long) limit * Accounts.BYTES_PER_RESULT);
+        call.room().expect((long) limit * Accounts.BYTES_PER_RESULT);
         RingReader reader = backend.ringReader(window);
         RingReader.Members page = Problem.onBadInput(() -> reader.members(
                         account, limit, cursor.map(Cursor::position).orElse(null)))
@@ -56,6 +61,9 @@ record Rings(Backend backend) {
         int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_RINGS);
         long maxSize = call.parameter("max_size", Numbers::parse).orElse(Long.MAX_VALUE);
         long window = backend.windowFor(call);
+        call.room()
+                .expect((long) limit
+                        * (Accounts.BYTES_PER_RESULT + backend.settings().partitions() * BYTES_PER_OFFERED_RING));
         RingReader reader = backend.ringReader(window);
         reply.json(new Top(window, Problem.onBadInput(() -> reader.top(order, limit, maxSize))));
     }
@@ -65,6 +73,7 @@ record Rings(Backend backend) {
         AccountId to = call.requiredParameter("to", AccountId::parse);
         long window = backend.windowFor(call);
         RingReader.Path path = backend.ringReader(window).path(from, to);
+        call.room().take(path.links() == null ? 0 : (long) path.links().size() * BYTES_PER_LINK);
         reply.json(new Path(window, path.connected(), path.links(), path.earliest()));
     }
 
@@ -72,6 +81,7 @@ record Rings(Backend backend) {
         AccountId account = call.argument(AccountId::parse);
         int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_MERGES);
         long window = backend.windowFor(call);
+        call.room().expect((long) limit * (BYTES_PER_LINK + Accounts.BYTES_PER_RESULT));
         RingReader.History ring =
                 backend.ringReader(window).history(account, limit).orElseThrow(() -> Accounts.unseen(account, window));
         reply.json(new History(

@@ -8,6 +8,7 @@ import static dev.windlass.server.http.Access.READ;
 
 import dev.windlass.cluster.resize.RefusedStep;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Problem;
@@ -30,30 +31,25 @@ public final class Routes {
     private static final int MAX_WATCHERS = 256;
     private static final int MAX_BACKUP_CALLS = 16;
 
-    /** All exports together should stay under a quarter of the heap. Those of a large cluster reserve more than this. */
-    private static final long BYTES_PER_EXPORT = 32 << 20;
-
-    private static final int MIN_EXPORTS = 4;
     private static final int MAX_EXPORTS = 64;
-    private static final long CONTROL_BYTES = 8 << 20;
 
     private Routes() {}
 
     public static List<Route> of(Backend backend) {
-        long heapBytes = backend.settings().memoryBytes();
-        Lane writes = new Lane("batches of links", MAX_WRITES, heapBytes / 8, backend::notePushBack);
-        Lane reads = new Lane("reads", MAX_READS, heapBytes / 16);
-        Lane controls = new Lane("status and clock calls", MAX_CONTROLS, CONTROL_BYTES);
-        Lane pages = new Lane("files of the console", MAX_PAGES, 0);
-        Lane probes = new Lane("health checks", MAX_PROBES, 0);
-        Lane waits = new Lane("calls that wait for windows", MAX_WAITS, 0);
-        int maxExports = Math.clamp(heapBytes / 4 / BYTES_PER_EXPORT, MIN_EXPORTS, MAX_EXPORTS);
-        Lane exports = new Lane("exports", maxExports, maxExports * BYTES_PER_EXPORT);
-        Lane counts = new Lane("counts of busiest accounts", MAX_COUNTS, 0);
-        Lane lists = new Lane("calls on lists of accounts", MAX_LIST_CALLS, heapBytes / 32);
-        Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, heapBytes / 32);
 
-        Lane backups = new Lane("calls of backups and restores", MAX_BACKUP_CALLS, heapBytes / 16);
+        Lane writes = new Lane("batches of links", MAX_WRITES, Use.BATCHES, backend::notePushBack);
+        Lane reads = new Lane("reads", MAX_READS, Use.READS);
+        Lane controls = new Lane("status and clock calls", MAX_CONTROLS, Use.CONTROL);
+        Lane pages = new Lane("files of the console", MAX_PAGES, Use.CONTROL);
+        Lane probes = new Lane("health checks", MAX_PROBES, Use.CONTROL);
+        Lane waits = new Lane("calls that wait for windows", MAX_WAITS, Use.WAITS);
+        Lane exports = new Lane("exports", MAX_EXPORTS, Use.EXPORTS);
+        Lane counts = new Lane("counts of busiest accounts", MAX_COUNTS, Use.EXPORTS);
+        Lane lists = new Lane("calls on lists of accounts", MAX_LIST_CALLS, Use.LISTS);
+        Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, Use.WATCHES);
+
+        Lane backups = new Lane("calls of backups and restores", MAX_BACKUP_CALLS, Use.EXPORTS);
+
         Ingest ingest = new Ingest(backend);
         Control control = new Control(backend);
         Holding holding = new Holding(backend);
@@ -157,7 +153,7 @@ public final class Routes {
             try {
                 endpoint.answer(call, reply);
             } catch (EngineException e) {
-                throw new Problem(statusFor(e.reason()), String.valueOf(e.getMessage()));
+                throw Problem.of(e);
             } catch (RefusedStep e) {
                 throw new Problem(409, String.valueOf(e.getMessage()));
             } catch (NotOwnerException e) {
@@ -165,19 +161,6 @@ public final class Routes {
             } catch (ListFullException e) {
                 throw new Problem(413, String.valueOf(e.getMessage()));
             }
-        };
-    }
-
-    private static int statusFor(EngineException.Reason reason) {
-        return switch (reason) {
-            case TOO_FAR_AHEAD -> 400;
-            case NOT_PUBLISHED -> 404;
-            case WRONG_CLOCK, CANNOT_RESTORE -> 409;
-            case NO_LONGER_KEPT -> 410;
-            case KEY_REUSED -> 422;
-            case OVERLOADED -> 429;
-            case JOB_FAILED -> 500;
-            case UNAVAILABLE -> 503;
         };
     }
 }

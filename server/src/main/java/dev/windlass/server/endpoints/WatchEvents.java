@@ -139,7 +139,7 @@ final class WatchEvents {
                 .orElseThrow(() -> Watching.unknown(name))
                 .accounts();
         if (watched.size() > reservedAccounts) {
-            call.reserve((long) (watched.size() - reservedAccounts) * BYTES_PER_ACCOUNT);
+            call.room().take((long) (watched.size() - reservedAccounts) * BYTES_PER_ACCOUNT);
             reservedAccounts = watched.size();
         }
         return watched;

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeoutException;
-import java.util.function.LongConsumer;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
@@ -24,11 +23,11 @@ final class Bodies {
     private Bodies() {}
 
     /**
-     * Returns the body, after calling {@code reserve} with each further number of bytes that it is about to take.
+     * Returns the body, which is counted in {@code room}. That has space for as much again, for what it decodes to.
      *
      * @param affordableBytes a limit that follows from the heap, and counts if it is below {@link #MAX_BYTES}
      */
-    static byte[] read(Request request, long affordableBytes, LongConsumer reserve) {
+    static byte[] read(Request request, long affordableBytes, CallRoom room) {
         int maxBytes = (int) Math.min(MAX_BYTES, affordableBytes);
         String coding = request.getHeaders().get(HttpHeader.CONTENT_ENCODING);
         if (coding != null && !coding.equalsIgnoreCase("identity")) {
@@ -46,12 +45,11 @@ final class Bodies {
             while (size < limit) {
                 if (size == body.length) {
                     int capacity = Math.min(limit, Math.max(FIRST_CAPACITY, size * GROWTH_FACTOR));
-                    reserve.accept(capacity - size);
-                    body = Arrays.copyOf(body, capacity);
+                    body = resized(body, capacity, room);
                 }
                 int count = in.read(body, size, body.length - size);
                 if (count < 0) {
-                    return Arrays.copyOf(body, size);
+                    return resized(body, size, room);
                 }
                 size += count;
                 if (System.nanoTime() - request.getHeadersNanoTime() > MAX_TIME.toNanos()) {
@@ -65,6 +63,14 @@ final class Bodies {
         } catch (IOException | RuntimeException e) {
             throw explain(e, size);
         }
+    }
+
+    private static byte[] resized(byte[] body, int size, CallRoom room) {
+        long bytes = room.account().sizeOfArray(size);
+        room.expect(Math.max(bytes, 2 * bytes - room.account().sizeOfArray(body.length)));
+        byte[] resized = Arrays.copyOf(body, size);
+        room.take(bytes - room.account().sizeOfArray(body.length));
+        return resized;
     }
 
     private static Problem explain(Exception failure, int size) {

@@ -15,20 +15,23 @@ import tools.jackson.core.JsonParser;
  * that names the value.
  */
 public final class Call {
-    /** The bytes, their characters, the values read from them and as much again for a reply. */
-    private static final int JSON_MEMORY_FACTOR = 8;
+    /** The values that are read from a JSON body, in arrays that grow. Short ones take more than their text, but are few. */
+    private static final int VALUES_PER_JSON_BYTE = 2;
+
+    private static final int SHORT_VALUES_PER_JSON_BYTE = 10;
+    private static final int MAX_SHORT_VALUE_BYTES = 3 << 20;
 
     private final Request request;
     private final String encodedArgument;
     private final Map<String, String> parameters;
-    private final Lane.Pass pass;
+    private final CallRoom room;
     private final Guard.Visit visit;
 
-    Call(Request request, String encodedArgument, Lane.Pass pass, Guard.Visit visit) {
+    Call(Request request, String encodedArgument, CallRoom room, Guard.Visit visit) {
         this.request = request;
         this.encodedArgument = encodedArgument;
         this.parameters = Query.parse(request.getHttpURI().getQuery());
-        this.pass = pass;
+        this.room = room;
         this.visit = visit;
     }
 
@@ -59,18 +62,14 @@ public final class Call {
         return values.stream().findFirst().map(text -> parse("The header " + name, text, parser));
     }
 
-    /**
-     * Reads the whole body.
-     *
-     * @param memoryFactor how many bytes the endpoint will need for each byte of the body, that byte included
-     */
-    public byte[] body(int memoryFactor) {
-        return body(memoryFactor, Bodies.MAX_BYTES);
+    /** Reads the whole body, which is counted in the call's {@link #room}. */
+    public byte[] body() {
+        return body(Bodies.MAX_BYTES);
     }
 
-    /** Like {@link #body(int)}, with a limit that a small heap may set below the usual one. */
-    public byte[] body(int memoryFactor, long affordableBytes) {
-        return Bodies.read(request, affordableBytes, bytes -> reserve(bytes * memoryFactor));
+    /** Like {@link #body()}, with a limit that a small heap may set below the usual one. */
+    public byte[] body(long affordableBytes) {
+        return Bodies.read(request, affordableBytes, room);
     }
 
     /** Reads a body that is a JSON object with exactly one field, and returns what {@code reader} makes of its value. */
@@ -82,12 +81,16 @@ public final class Call {
 
     /** Reads a body that is a JSON object. A field's reader gets the parser on its value. Other fields are refused. */
     public void jsonFields(Map<String, Consumer<JsonParser>> readers) {
-        readJson(body(JSON_MEMORY_FACTOR), readers);
+        readJson(body(), readers);
     }
 
-    /** Counts memory against the route's {@link Lane} until the request ends, or refuses the request. */
+    /** Returns the memory of this call, in which an endpoint reserves whatever it is about to hold. */
+    public CallRoom room() {
+        return room;
+    }
+
     public void reserve(long bytes) {
-        pass.reserve(bytes);
+        room.take(bytes);
     }
 
     /** Refuses whatever the route's endpoint would pass over, before that endpoint has any effect. */
@@ -106,13 +109,15 @@ public final class Call {
             return;
         }
         // Many clients send {} where there is nothing to say.
-        byte[] body = body(JSON_MEMORY_FACTOR);
+        byte[] body = body();
         if (body.length > 0) {
             readJson(body, Map.of());
         }
     }
 
     private void readJson(byte[] body, Map<String, Consumer<JsonParser>> readers) {
+        room.take((long) VALUES_PER_JSON_BYTE * body.length
+                + Math.min((long) SHORT_VALUES_PER_JSON_BYTE * body.length, MAX_SHORT_VALUE_BYTES));
         visit.onJsonBody(body);
         UnknownNames unknown = new UnknownNames("field", readers.keySet());
         try {

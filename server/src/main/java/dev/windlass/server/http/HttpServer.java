@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.server.DetectorConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -28,39 +29,67 @@ public final class HttpServer implements AutoCloseable {
     private static final int MIN_THREADS = 4;
 
     /** Threads that no lane can take, so that a refusal never waits for one. */
-    private static final int SPARE_THREADS = 32;
+    private static final int SPARE_THREADS = 16;
+
+    /** What a connection keeps between its calls, without and with TLS. */
+    private static final int CONNECTION_BYTES = 3_500;
+
+    private static final int TLS_CONNECTION_BYTES = 10_000;
+
+    /** Jetty would keep up to an eighth of the heap's size in idle buffers outside it, and as much again inside. */
+    private static final int IDLE_BUFFER_BYTES_PER_THREAD = 16 << 10;
 
     private final Server server;
     private final ServerConnector connector;
 
     private HttpServer(
-            List<Route> routes, Set<String> hostNames, Optional<SSLContext> tls, Guard guard, int maxConnections) {
+            List<Route> routes,
+            Set<String> hostNames,
+            Optional<SSLContext> tls,
+            Guard guard,
+            Capacity capacity,
+            int maxConnections) {
         // Platform threads, because the operating system pre-empts them. On virtual threads, decoding large bodies
         // would keep the engine's heartbeats off the carriers.
         int laneThreads = routes.stream()
                 .map(Route::lane)
                 .distinct()
+                .filter(lane -> !lane.onlyWaits())
                 .mapToInt(Lane::maxRequests)
                 .sum();
-        QueuedThreadPool threads = new QueuedThreadPool(laneThreads + SPARE_THREADS, MIN_THREADS);
+        CallThreads callThreads = new CallThreads(capacity.threads());
+        int maxThreads = Math.min(laneThreads, capacity.threads()) + SPARE_THREADS;
+        QueuedThreadPool threads = new QueuedThreadPool(maxThreads, MIN_THREADS);
         threads.setName("http");
-        server = new Server(threads);
+        long idleBufferBytes = (long) maxThreads * IDLE_BUFFER_BYTES_PER_THREAD;
+        server = new Server(
+                threads,
+                null,
+                new ArrayByteBufferPool(0, -1, READ_BUFFER_BYTES, -1, READ_BUFFER_BYTES, idleBufferBytes));
 
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
         http.setRequestHeaderSize(MAX_HEADER_BYTES);
         http.setInputBufferSize(READ_BUFFER_BYTES);
+        // Each connection would have its own cache of headers, of about 100 KB.
+        http.setHeaderCacheSize(0);
         // Otherwise a header that differs only in case from an earlier one on its connection is read as that one.
         http.setHeaderCacheCaseSensitive(true);
         // Jetty's checks protect servers that map paths to files. Ours hold ids, which may be "..", or contain "/".
         http.setUriCompliance(UriCompliance.UNSAFE);
 
-        connector = new LimitedConnector(server, maxConnections, new HttpConnectionFactory(http));
+        connector = new LimitedConnector(
+                server,
+                maxConnections,
+                capacity.memory(),
+                tls.isPresent() ? TLS_CONNECTION_BYTES : CONNECTION_BYTES,
+                new HttpConnectionFactory(http));
         tls.ifPresent(this::useTls);
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
         connector.setIdleTimeout(Bodies.MAX_TIME.toMillis());
         server.addConnector(connector);
-        server.setHandler(new Router(routes, new SiteGuard(hostNames, tls.isPresent()), guard));
+        server.setHandler(
+                new Router(routes, new SiteGuard(hostNames, tls.isPresent()), guard, capacity.memory(), callThreads));
         server.setErrorHandler(Router::refuseMalformed);
     }
 
@@ -76,9 +105,10 @@ public final class HttpServer implements AutoCloseable {
             List<Route> routes,
             Optional<SSLContext> tls,
             Guard guard,
+            Capacity capacity,
             RequestObserver observer)
             throws IOException {
-        return start(address, hostNames, routes, tls, guard, observer, MAX_CONNECTIONS);
+        return start(address, hostNames, routes, tls, guard, capacity, observer, MAX_CONNECTIONS);
     }
 
     static HttpServer start(
@@ -87,6 +117,7 @@ public final class HttpServer implements AutoCloseable {
             List<Route> routes,
             Optional<SSLContext> tls,
             Guard guard,
+            Capacity capacity,
             RequestObserver observer,
             int maxConnections)
             throws IOException {
@@ -95,6 +126,7 @@ public final class HttpServer implements AutoCloseable {
                 hostNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toSet()),
                 tls,
                 guard,
+                capacity,
                 maxConnections);
         http.server.setRequestLog((request, response) -> observer.answered(
                 Router.routeOf(request), response.getStatus(), System.nanoTime() - request.getBeginNanoTime()));

@@ -2,6 +2,8 @@ package dev.windlass.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -12,6 +14,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
@@ -24,6 +27,12 @@ public final class Json {
     public static final String MEDIA_TYPE = "application/json";
     public static final int MAX_NESTING = 32;
 
+    /** More than a lookup has. The parser keeps every name of an object, to find one that is given twice. */
+    private static final int MAX_TOKENS = 200_000;
+
+    /** A longer text is decoded piece by piece, since its characters would take twice its bytes. */
+    private static final int MAX_DECODED_AT_ONCE = 16 << 10;
+
     static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     // A thread makes a parser for each link of a batch, and would contend for a shared pool every time.
                     .recyclerPool(JsonRecyclerPools.threadLocalPool())
@@ -31,6 +40,7 @@ public final class Json {
                     .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING)
+                            .maxTokenCount(MAX_TOKENS)
                             .build())
                     .build())
             .addModule(new AccountJson())
@@ -53,8 +63,7 @@ public final class Json {
      * @throws IllegalArgumentException if the bytes are anything else, with a message that a user can be shown
      */
     public static void readObject(byte[] utf8, int offset, int length, BiConsumer<String, JsonParser> fields) {
-        CharBuffer text = decode(utf8, offset, length);
-        try (JsonParser parser = MAPPER.createParser(text.array(), 0, text.limit())) {
+        try (JsonParser parser = parserOf(utf8, offset, length)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new IllegalArgumentException("Expected a JSON object");
             }
@@ -66,17 +75,20 @@ public final class Json {
             if (parser.nextToken() != null) {
                 throw new IllegalArgumentException("More follows the JSON object");
             }
+        } catch (CharacterCodingException | JacksonIOException e) {
+            throw new IllegalArgumentException("The JSON is not valid UTF-8", e);
         } catch (JacksonException e) {
             throw new IllegalArgumentException("Malformed JSON: " + e.getOriginalMessage(), e);
         }
     }
 
     /** The JDK's decoder refuses overlong and other ill-formed sequences, which could turn two ids into one. */
-    private static CharBuffer decode(byte[] utf8, int offset, int length) {
-        try {
-            return UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8, offset, length));
-        } catch (CharacterCodingException e) {
-            throw new IllegalArgumentException("The JSON is not valid UTF-8", e);
+    private static JsonParser parserOf(byte[] utf8, int offset, int length) throws CharacterCodingException {
+        if (length > MAX_DECODED_AT_ONCE) {
+            return MAPPER.createParser(
+                    new InputStreamReader(new ByteArrayInputStream(utf8, offset, length), UTF_8.newDecoder()));
         }
+        CharBuffer text = UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8, offset, length));
+        return MAPPER.createParser(text.array(), 0, text.limit());
     }
 }

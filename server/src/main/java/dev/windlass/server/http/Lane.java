@@ -1,46 +1,52 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.memory.Use;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpStatus;
 
-/**
- * Bounds the threads, the memory and the rate of one kind of request, so that no kind starves another. Past any bound
- * a request is refused at once. Nothing queues.
- */
+/** Bounds the number and the rate of one kind of request, so that no kind starves another. Past a bound a request is refused at once. */
 public final class Lane {
     private static final int CALLS_A_SECOND_PER_PLACE = 100;
     private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final String kind;
     private final int maxRequests;
-    private final long maxBytes;
+    private final Use use;
     private final Consumer<String> onRefusal;
     private int requests;
-    private long bytes;
 
     /** When the calls so far would have ended, had they come evenly at the highest rate. It may run a second ahead. */
     private long paidUntilNanos = System.nanoTime();
 
     /** Creates a lane for a {@code kind} of requests, which is named in the plural. */
-    public Lane(String kind, int maxRequests, long maxBytes) {
-        this(kind, maxRequests, maxBytes, _ -> {});
+    public Lane(String kind, int maxRequests, Use use) {
+        this(kind, maxRequests, use, _ -> {});
     }
 
-    /** Creates a lane that reports each refusal, with the request's idempotency key. {@code onRefusal} must not block. */
-    public Lane(String kind, int maxRequests, long maxBytes, Consumer<String> onRefusal) {
+    /** Creates a lane that reports each request that it refuses or keeps waiting, with the request's idempotency key. {@code onRefusal} must not block. */
+    public Lane(String kind, int maxRequests, Use use, Consumer<String> onRefusal) {
         this.onRefusal = onRefusal;
         this.kind = kind;
         this.maxRequests = maxRequests;
-        this.maxBytes = maxBytes;
+        this.use = use;
     }
 
     int maxRequests() {
         return maxRequests;
     }
 
+    Use use() {
+        return use;
+    }
+
+    /** Tells whether its requests do little but wait, and so can do with virtual threads. */
+    boolean onlyWaits() {
+        return use == Use.WAITS;
+    }
+
     /** {@code key} is the request's idempotency key, or empty. */
-    synchronized Pass enter(String key) {
+    synchronized Pass enter(String key, CallThreads threads) {
         if (requests == maxRequests) {
             throw refusal(key, "This node is already serving its limit of %d %s".formatted(maxRequests, kind));
         }
@@ -50,9 +56,15 @@ public final class Lane {
         if (aheadNanos > SECOND_NANOS) {
             throw refusal(key, "This node is already serving its limit of %d %s a second".formatted(maxRate, kind));
         }
+        if (!onlyWaits() && !threads.tryTake(requests)) {
+            throw refusal(
+                    key,
+                    "This node is serving %d %s, and its memory allows no more threads for them"
+                            .formatted(requests, kind));
+        }
         paidUntilNanos = now + aheadNanos;
         requests++;
-        return new Pass(key);
+        return new Pass(key, threads);
     }
 
     private Problem refusal(String key, String detail) {
@@ -63,28 +75,23 @@ public final class Lane {
     /** One request's place in the lane. */
     final class Pass implements AutoCloseable {
         private final String key;
-        private long heldBytes;
+        private final CallThreads threads;
 
-        private Pass(String key) {
+        private Pass(String key, CallThreads threads) {
             this.key = key;
+            this.threads = threads;
         }
 
-        /** A request that is alone always gets its memory, so that a small heap refuses no legal request for ever. */
-        void reserve(long moreBytes) {
-            synchronized (Lane.this) {
-                if (bytes + moreBytes > maxBytes && bytes > heldBytes) {
-                    throw refusal(
-                            key, "The %d MiB that this node keeps for %s are in use".formatted(maxBytes >> 20, kind));
-                }
-                bytes += moreBytes;
-                heldBytes += moreBytes;
-            }
+        void noteDelay() {
+            onRefusal.accept(key);
         }
 
         @Override
         public void close() {
+            if (!onlyWaits()) {
+                threads.give();
+            }
             synchronized (Lane.this) {
-                bytes -= heldBytes;
                 requests--;
             }
         }

@@ -1,5 +1,8 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,22 +15,40 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 
 /**
- * Serves up to a number of connections. Further ones are accepted only to be told so, since a client that is left in the
- * queue for accepting learns nothing until its time-out.
+ * Serves as many connections as the node's memory allows, up to a number. Further ones are accepted only to be told so, since a
+ * client that is left in the queue for accepting learns nothing until its time-out.
  */
 final class LimitedConnector extends ServerConnector {
-    /** How many connections may wait for their refusal, and for how long one that sends nothing may take a place. */
-    private static final int MAX_SURPLUS = 1_000;
+    /** For so many connections that are served, one may wait for its refusal. */
+    private static final int SERVED_PER_SURPLUS = 10;
 
+    private static final int MIN_SURPLUS = 100;
+
+    /** For how long a connection that sends nothing may take the place of one that waits for its refusal. */
     private static final Duration SURPLUS_IDLE = Duration.ofSeconds(1);
 
+    /** A connection's parser stays as large as the longest line that it has read. */
+    private static final int MAX_KEPT_LINE_CHARS = 512;
+
     private final int maxConnections;
+    private final int connectionBytes;
+    private final Reservation reservation;
     private final Set<EndPoint> surplus = ConcurrentHashMap.newKeySet();
 
-    LimitedConnector(Server server, int maxConnections, ConnectionFactory factory) {
+    LimitedConnector(
+            Server server,
+            int wantedConnections,
+            MemoryAccount memory,
+            int connectionBytes,
+            ConnectionFactory factory) {
         super(server, /* acceptors= */ 1, /* selectors= */ 1, factory);
-        this.maxConnections = maxConnections;
-        server.addBean(new NetworkConnectionLimit(maxConnections + MAX_SURPLUS, server));
+        this.maxConnections = (int) Math.min(wantedConnections, memory.limitBytes(Use.CONNECTIONS) / connectionBytes);
+        this.connectionBytes = connectionBytes;
+        // A connection within the limit is never refused, since a burst of batches would otherwise keep out a health
+        // check.
+        this.reservation = memory.openGauge(Use.CONNECTIONS);
+        server.addBean(new NetworkConnectionLimit(
+                maxConnections + Math.max(MIN_SURPLUS, maxConnections / SERVED_PER_SURPLUS), server));
     }
 
     /** Throws a {@link Problem} for a request whose connection came past the limit. */
@@ -42,6 +63,15 @@ final class LimitedConnector extends ServerConnector {
         }
     }
 
+    /** Tells whether a request has left its connection larger than it is counted, and too many are open to pass over that. */
+    static boolean shouldClose(Request request) {
+        return request.getConnectionMetaData().getConnector() instanceof LimitedConnector connector
+                && connector.getConnectedEndPoints().size() > connector.maxConnections / SERVED_PER_SURPLUS
+                && (request.getHttpURI().toString().length() > MAX_KEPT_LINE_CHARS
+                        || request.getHeaders().stream()
+                                .anyMatch(header -> header.getValue().length() > MAX_KEPT_LINE_CHARS));
+    }
+
     @Override
     protected synchronized void onEndPointOpened(EndPoint endPoint) {
         if (getConnectedEndPoints().size() - surplus.size() >= maxConnections) {
@@ -49,11 +79,17 @@ final class LimitedConnector extends ServerConnector {
             endPoint.setIdleTimeout(SURPLUS_IDLE.toMillis());
         }
         super.onEndPointOpened(endPoint);
+        count();
     }
 
     @Override
     protected synchronized void onEndPointClosed(EndPoint endPoint) {
         super.onEndPointClosed(endPoint);
         surplus.remove(endPoint);
+        count();
+    }
+
+    private void count() {
+        reservation.resize((long) getConnectedEndPoints().size() * connectionBytes);
     }
 }

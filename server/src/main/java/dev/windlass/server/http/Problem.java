@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.EngineException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -23,6 +24,21 @@ public final class Problem extends RuntimeException {
 
     public static Problem badRequest(String detail) {
         return new Problem(HttpStatus.BAD_REQUEST_400, detail);
+    }
+
+    public static Problem of(EngineException failure) {
+        int status = switch (failure.reason()) {
+            case TOO_FAR_AHEAD -> 400;
+            case NOT_PUBLISHED -> 404;
+            case WRONG_CLOCK, CANNOT_RESTORE -> 409;
+            case NO_LONGER_KEPT -> 410;
+            case TOO_LARGE -> 413;
+            case KEY_REUSED -> 422;
+            case OVERLOADED -> 429;
+            case JOB_FAILED -> 500;
+            case UNAVAILABLE -> 503;
+        };
+        return new Problem(status, String.valueOf(failure.getMessage()));
     }
 
     /** Runs code that examines a client's input, and turns its {@link IllegalArgumentException} into a 400. */

@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.memory.CallMemory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +22,8 @@ import tools.jackson.databind.DatabindException;
  * nothing has been sent, and a broken connection after that.
  */
 public final class Reply {
-    private static final int SEND_FROM_BYTES = 32 << 10;
+    /** No more is sent at once, since the JDK copies each write to a buffer outside the heap. */
+    static final int BUFFER_BYTES = 32 << 10;
 
     private final Response response;
     private final Guard.Visit visit;
@@ -80,9 +82,16 @@ public final class Reply {
 
     void sendAnswer(Route.Endpoint endpoint, Call call) throws IOException, InterruptedException {
         try {
-            endpoint.answer(call, this);
+            ScopedValue.where(CallMemory.CURRENT, call.room().memory()).call(() -> {
+                endpoint.answer(call, this);
+                return true;
+            });
         } catch (HeadersKnown _) {
             // The endpoint got as far as a GET's first bytes, so its status stands.
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            throw e;
+        } catch (Exception e) {
+            throw new AssertionError("An endpoint throws nothing else", e);
         }
         send(/* last= */ true);
     }
@@ -101,13 +110,17 @@ public final class Reply {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            if (unsentSize + length > unsent.length) {
-                unsent = Arrays.copyOf(unsent, 2 * unsentSize + length);
-            }
-            System.arraycopy(bytes, offset, unsent, unsentSize, length);
-            unsentSize += length;
-            if (unsentSize >= SEND_FROM_BYTES) {
-                flush();
+            for (int written = 0; written < length; ) {
+                int count = Math.min(length - written, BUFFER_BYTES - unsentSize);
+                if (unsentSize + count > unsent.length) {
+                    unsent = Arrays.copyOf(unsent, Math.min(BUFFER_BYTES, 2 * unsentSize + count));
+                }
+                System.arraycopy(bytes, offset + written, unsent, unsentSize, count);
+                unsentSize += count;
+                written += count;
+                if (unsentSize == BUFFER_BYTES) {
+                    flush();
+                }
             }
         }
 

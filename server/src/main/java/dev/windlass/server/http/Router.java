@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.server.text.Excerpts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,11 +26,19 @@ final class Router extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     private static final int RETRY_AFTER_SECONDS = 1;
 
+    private interface Work {
+        void run() throws IOException, InterruptedException;
+    }
+
     private final List<Route> routes;
     private final SiteGuard sites;
     private final Guard guard;
+    private final MemoryAccount memory;
+    private final CallThreads threads;
 
-    Router(List<Route> routes, SiteGuard sites, Guard guard) {
+    Router(List<Route> routes, SiteGuard sites, Guard guard, MemoryAccount memory, CallThreads threads) {
+        this.memory = memory;
+        this.threads = threads;
         this.routes = routes;
         this.sites = sites;
         this.guard = guard;
@@ -39,9 +48,13 @@ final class Router extends Handler.Abstract {
     public boolean handle(Request request, Response response, Callback callback) {
         // An endpoint that waits for a window is not idle. Reads and writes that stall still time out.
         request.addIdleTimeoutListener(_ -> false);
+        orFail(request, response, callback, () -> dispatch(request, response, callback));
+        return true;
+    }
+
+    private void orFail(Request request, Response response, Callback callback, Work work) {
         try {
-            dispatch(request, response);
-            callback.succeeded();
+            work.run();
         } catch (Problem problem) {
             refuse(problem, request, response, callback);
         } catch (IOException | UncheckedIOException | JacksonIOException | InterruptedException e) {
@@ -54,7 +67,6 @@ final class Router extends Handler.Abstract {
                     response,
                     callback);
         }
-        return true;
     }
 
     /** Answers a request that Jetty itself refused, before any route saw it. */
@@ -72,7 +84,8 @@ final class Router extends Handler.Abstract {
                 : "none";
     }
 
-    private void dispatch(Request request, Response response) throws IOException, InterruptedException {
+    private void dispatch(Request request, Response response, Callback callback)
+            throws IOException, InterruptedException {
         LimitedConnector.refuseIfSurplus(request);
         sites.check(request);
         List<String> path = Route.segments(path(request));
@@ -82,10 +95,25 @@ final class Router extends Handler.Abstract {
                 .orElseThrow(() -> noRoute(request));
         request.setAttribute(Route.class.getName(), route);
         Guard.Visit visit = guard.admit(arrival(request, route));
+        Work answer = () -> {
+            answer(route, path, visit, request, response);
+            callback.succeeded();
+        };
+        if (route.lane().onlyWaits()) {
+            Thread.startVirtualThread(() -> orFail(request, response, callback, answer));
+        } else {
+            answer.run();
+        }
+    }
+
+    private void answer(Route route, List<String> path, Guard.Visit visit, Request request, Response response)
+            throws IOException, InterruptedException {
         String key = Objects.requireNonNullElse(request.getHeaders().get("Idempotency-Key"), "");
-        try (Lane.Pass pass = route.lane().enter(key)) {
+        try (Lane.Pass pass = route.lane().enter(key, threads);
+                CallRoom room = new CallRoom(memory, route.lane(), pass::noteDelay)) {
+            room.holdOnly(0);
             addCommonHeaders(response);
-            Call call = new Call(request, route.argument(path), pass, visit);
+            Call call = new Call(request, route.argument(path), room, visit);
             call.requireOnlyWhatIsTakenBy(route);
             new Reply(response, visit).sendAnswer(route.endpoint(), call);
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -156,6 +184,9 @@ final class Router extends Handler.Abstract {
 
     private static void addCommonHeaders(Response response) {
         response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store").put("X-Content-Type-Options", "nosniff");
+        if (LimitedConnector.shouldClose(response.getRequest())) {
+            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+        }
     }
 
     /** Returns the path as it was sent. Decoding it before splitting it would break ids that hold a slash. */

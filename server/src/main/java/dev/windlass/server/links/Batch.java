@@ -3,6 +3,7 @@ package dev.windlass.server.links;
 import dev.windlass.api.Rows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** The links of one request, in order: the valid ones as rows, and what is wrong with each of the others. */
 public final class Batch {
@@ -24,11 +25,23 @@ public final class Batch {
         }
     }
 
+    /** An array that grows is there twice for a moment, the second time a quarter larger. */
+    private static final double GROWING_PER_BYTE = 2.5;
+
+    private static final int FIRST_COVERED_BYTES = 4 << 10;
+    private static final int INVALID_BYTES = 40;
+    private static final int DETAIL_BYTES = 200;
+
     private final Rows rows;
     private final long maxBytes;
     private final List<Invalid> invalid = new ArrayList<>();
 
-    Batch(int width, long maxBytes) {
+    private final LongConsumer makeRoom;
+    private long coveredBytes;
+
+    /** {@code makeRoom} is told how much memory the batch may need in all, before it does. */
+    Batch(int width, long maxBytes, LongConsumer makeRoom) {
+        this.makeRoom = makeRoom;
         this.maxBytes = maxBytes;
         this.rows = new Rows(width);
     }
@@ -47,10 +60,27 @@ public final class Batch {
         return rows.size() + invalid.size();
     }
 
+    /** Returns the memory that the invalid links take. */
+    public long invalidBytes() {
+        return (long) invalid.size() * INVALID_BYTES + (long) Math.min(invalid.size(), MAX_DETAILS) * DETAIL_BYTES;
+    }
+
+    /** Sets aside exactly so many rows without text, which then need no room to grow. */
+    void reserve(int count) {
+        coveredBytes = rows.encodedBytes() + (long) count * rows.width() * Long.BYTES;
+        makeRoom.accept(coveredBytes);
+        rows.reserve(count);
+    }
+
     /** Comes after each link, since a text can decode to several times its size. */
     void requireWithinLimit() {
         if (rows.encodedBytes() > maxBytes) {
             throw new TooLarge(maxBytes, size());
+        }
+        long bytes = rows.encodedBytes() + invalidBytes();
+        if (bytes > coveredBytes) {
+            coveredBytes = FIRST_COVERED_BYTES + bytes + bytes / 8;
+            makeRoom.accept((long) (GROWING_PER_BYTE * coveredBytes));
         }
     }
 

@@ -7,23 +7,22 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** A way to write links in a body. */
 public enum Encoding {
-    BINARY("application/octet-stream", 3),
-    /** The six bytes of {@code 1,2,3\n} become a row of 24, which the engine copies once. */
-    CSV("text/csv", 10),
-    JSON_LINES("application/x-ndjson", 4);
+    BINARY("application/octet-stream"),
+
+    CSV("text/csv"),
+    JSON_LINES("application/x-ndjson");
 
     private static final int BINARY_LINK_BYTES = 3 * Long.BYTES;
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
     private final String mediaType;
-    private final int memoryFactor;
 
-    Encoding(String mediaType, int memoryFactor) {
+    Encoding(String mediaType) {
         this.mediaType = mediaType;
-        this.memoryFactor = memoryFactor;
     }
 
     /** Returns the encoding that a Content-Type header names. Text is always UTF-8, so parameters do not count. */
@@ -38,29 +37,25 @@ public enum Encoding {
         return mediaType;
     }
 
-    /** Returns about how many bytes of memory a request can need for each byte of its body. */
-    public int memoryFactor() {
-        return memoryFactor;
-    }
-
     /** Returns a hash of this encoding and a body. It is stored with each verdict, so it must never change. */
     public long fingerprint(byte[] body) {
         return Hashing.xxh3_64(mediaType.hashCode()).hashBytesToLong(body);
     }
 
-    /** Like {@link #decode(byte[], long)}, with the engine's largest limit. */
+    /** Like {@link #decode(byte[], long, LongConsumer)}, with the engine's largest limit. */
     public Batch decode(byte[] body) {
-        return decode(body, Submission.MAX_BYTES);
+        return decode(body, Submission.MAX_BYTES, _ -> {});
     }
 
     /**
      * Reads a body, which it may overwrite.
      *
+     * @param makeRoom is told how much memory the batch may need in all, before it does
      * @throws Batch.TooLarge as soon as the links take more than {@code maxBytes}
      * @throws IllegalArgumentException if the body as a whole is malformed, with a message that a user can be shown
      */
-    public Batch decode(byte[] body, long maxBytes) {
-        Batch batch = new Batch(LinkRows.WIDTH, maxBytes);
+    public Batch decode(byte[] body, long maxBytes, LongConsumer makeRoom) {
+        Batch batch = new Batch(LinkRows.WIDTH, maxBytes, makeRoom);
         switch (this) {
             case BINARY -> readBinary(body, batch);
             case CSV -> new CsvLinks(body, textStart(body)).readInto(batch);
@@ -75,7 +70,7 @@ public enum Encoding {
                     "The body is cut: a link takes %d bytes, and %d is not a multiple of that"
                             .formatted(BINARY_LINK_BYTES, body.length));
         }
-        batch.rows().reserve(body.length / BINARY_LINK_BYTES);
+        batch.reserve(body.length / BINARY_LINK_BYTES);
         ByteBuffer in = ByteBuffer.wrap(body).order(ByteOrder.LITTLE_ENDIAN);
         for (int at = 0; at < body.length; at += BINARY_LINK_BYTES) {
             LinkRows.add(batch.rows(), in.getLong(at), in.getLong(at + Long.BYTES), in.getLong(at + 2 * Long.BYTES));

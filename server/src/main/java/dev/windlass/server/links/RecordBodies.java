@@ -9,9 +9,12 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.windlass.server.http.Json;
 import dev.windlass.server.jobs.InputColumns;
 import dev.windlass.server.text.Times;
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,32 +31,31 @@ import tools.jackson.core.JsonToken;
 
 /** Reads the records of any job from a body: CSV under a header, or a flat JSON object on each line. */
 public record RecordBodies(InputColumns input) {
-    /** The text as characters, and rows that take 8 bytes for a value of two. */
-    public static final int MEMORY_FACTOR = 14;
 
-    /** Reads a body, and throws like {@link Encoding#decode(byte[], long)}. */
-    public Batch decode(Encoding encoding, byte[] body, long maxBytes) {
-        Batch batch = new Batch(input.width(), maxBytes);
+    /** Reads a body, and throws like {@link Encoding#decode(byte[], long, LongConsumer)}. */
+    public Batch decode(Encoding encoding, byte[] body, long maxBytes, LongConsumer makeRoom) {
+        // One line or field may be as long as the body, and is held as characters.
+        long lineBytes = (long) Character.BYTES * body.length;
+        makeRoom.accept(lineBytes);
+        Batch batch = new Batch(input.width(), maxBytes, bytes -> makeRoom.accept(lineBytes + bytes));
         int start = Encoding.textStart(body);
-        try {
-            String text = UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(body, start, body.length - start))
-                    .toString();
+        try (BufferedReader text = new BufferedReader(new InputStreamReader(
+                new ByteArrayInputStream(body, start, body.length - start), UTF_8.newDecoder()))) {
             if (encoding == Encoding.CSV) {
                 readCsv(text, batch);
             } else {
                 text.lines().filter(line -> !line.isBlank()).forEach(line -> add(batch, () -> jsonValues(line)));
             }
-        } catch (CharacterCodingException e) {
+        } catch (UncheckedIOException | IOException e) {
             throw new IllegalArgumentException("The body is not valid UTF-8", e);
-        } catch (CsvParseException | IOException e) {
+        } catch (CsvParseException e) {
             throw new IllegalArgumentException(
                     "Malformed CSV: " + (e.getCause() == null ? e : e.getCause()).getMessage(), e);
         }
         return batch;
     }
 
-    private void readCsv(String text, Batch batch) throws IOException {
+    private void readCsv(Reader text, Batch batch) throws IOException {
         try (CsvReader<CsvRecord> csv = CsvReader.builder()
                 .allowUnclosedQuote(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)

@@ -53,13 +53,18 @@ final class StoredValue<T> {
 
     private Known<T> fetch() {
         Known<T> last = known;
-        if (await(metadata.version(key)) != last.version()) {
-            last = await(metadata.read(key))
+        int version = await(metadata.version(key));
+        return version == last.version() ? last : fetchAtLeast(version);
+    }
+
+    /** All who notice a change at once share one copy of the new value. */
+    private synchronized Known<T> fetchAtLeast(int version) {
+        if (known.version() < version) {
+            known = await(metadata.read(key))
                     .map(found -> new Known<>(format.decode(found.value()), found.version()))
                     .orElse(initial);
-            known = last;
         }
-        return last;
+        return known;
     }
 
     private <R> R await(CompletableFuture<R> answer) {

@@ -51,6 +51,7 @@ final class NodeJvm {
 
     /** Returns the budget of each node, or throws an {@link IllegalArgumentException} if that many nodes cannot run here. */
     MemoryBudget checkedBudget(int localNodes) {
+        MemoryBudget.requireSmallestFits(MemoryBudget.machineBytes());
         MemoryBudget budget = sizing.budget(memoryBytes, shareOf(localNodes));
         // Heaps that only grow when they must are seldom all full, so they may add up to more than there is.
         return memoryBytes == null && sizing.setsFirstHeap() ? budget.requireHeapFits(shareOf(localNodes)) : budget;

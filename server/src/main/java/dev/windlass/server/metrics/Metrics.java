@@ -2,8 +2,11 @@ package dev.windlass.server.metrics;
 
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Use;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -13,7 +16,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /** One node's metrics. No label ever holds a client's text, so the number of series is bounded. */
 public final class Metrics {
@@ -61,6 +66,22 @@ public final class Metrics {
         if (isVoter) {
             registry.register(new ClusterMetrics(engine, settings));
         }
+    }
+
+    public void watch(MemoryAccount memory) {
+        GaugeWithCallback.builder()
+                .name("windlass_heap_reserved_bytes")
+                .help("The heap that this node has reserved, by use.")
+                .labelNames("use")
+                .callback(gauge -> Arrays.stream(Use.values())
+                        .forEach(use -> gauge.call(
+                                (double) memory.reservedBytes(use), use.name().toLowerCase(Locale.ROOT))))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("windlass_heap_reservable_bytes")
+                .help("The heap that all uses may reserve together.")
+                .callback(gauge -> gauge.call((double) memory.reservableBytes()))
+                .register(registry);
     }
 
     public void countLinks(String verdict, long count) {

@@ -1,6 +1,8 @@
 package dev.windlass.server.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.server.text.Sizes;
 import java.lang.management.ManagementFactory;
 
@@ -32,6 +34,12 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     /** Each core brings threads with stacks, buffers and malloc arenas, which the overhead must cover. */
     private static final long TOTAL_PER_CORE = 128 * MIB;
 
+    /** The libraries' and the engine's own objects, and what a voter keeps for a cluster of some dozen nodes. */
+    private static final long FIXED_HEAP_BYTES = 24 * MIB;
+
+    /** A thread that serves a call takes about 200 KiB outside the heap, for its stack and its socket's buffers. */
+    private static final long TOTAL_PER_CALL_THREAD = 6 * MIB;
+
     public MemoryBudget {
         if (totalBytes < MIN_BYTES) {
             throw new IllegalArgumentException("A node needs --memory %s or more".formatted(Sizes.format(MIN_BYTES)));
@@ -60,6 +68,15 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     /** Returns the total that a node takes of the memory that is its own, unless it is told otherwise. */
     public static long usualTotal(long availableBytes) {
         return Math.max(MIN_BYTES, (long) (availableBytes * USUAL_SHARE) / MIB * MIB);
+    }
+
+    /** Refuses a machine or container that is smaller than any node, and would kill it later. */
+    public static void requireSmallestFits(long machineBytes) {
+        if (machineBytes < MIN_BYTES) {
+            throw new IllegalArgumentException(
+                    "This machine or container has %s of memory, and a node needs %s. Give it that or more."
+                            .formatted(Sizes.format(machineBytes), Sizes.format(MIN_BYTES)));
+        }
     }
 
     /** Returns the heap that suits a total. */
@@ -96,6 +113,24 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
                 - heapBytes
                 - heapBytes / HEAP_PER_OVERHEAD_BYTE
                 - BASE_OVERHEAD_BYTES;
+    }
+
+    /** Returns the part of a heap that the node's {@link MemoryAccount} shares out. */
+    public static long accountedBytes(long heapBytes) {
+        return Math.max(heapBytes / 2, heapBytes - FIXED_HEAP_BYTES);
+    }
+
+    /** Opens the account of this JVM's heap. */
+    public MemoryAccount openAccount() {
+        long regionBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("G1HeapRegionSize")
+                .getValue());
+        return new MemoryAccount(accountedBytes(heapBytes), Math.max(1, regionBytes));
+    }
+
+    /** Returns how many calls the node can afford to serve on threads of their own. */
+    public int callThreads() {
+        return Math.toIntExact(totalBytes / TOTAL_PER_CALL_THREAD);
     }
 
     /** Returns how many of the cores the node can afford to use. */

@@ -35,6 +35,7 @@ public final class MemoryOption {
         Long total = bytes();
         long machine = MemoryBudget.machineBytes();
         long heap = Runtime.getRuntime().maxMemory();
+        MemoryBudget.requireSmallestFits(machine);
         if (total == null) {
             return MemoryBudget.byDefault(machine, heap).requireHeapFits(machine);
         }

@@ -13,12 +13,14 @@ import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Routes;
 import dev.windlass.server.endpoints.Services;
+import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
@@ -159,16 +161,18 @@ public final class NodeCommand implements Callable<Integer> {
         carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
 
         JobPlan plan = settings.job().load();
+        MemoryAccount account = budget.openAccount();
         Backend backend = new Backend(config, settings.forEngine(), settings.job(), plan);
-        serveHttp(config, backend, security);
+        backend.metrics().watch(account);
+        serveHttp(config, backend, new Capacity(account, budget.callThreads()), security);
         LoggerFactory.getLogger(NodeCommand.class)
                 .info(
                         "Of its {} of memory, {} are for state and {} for the heap",
                         Sizes.format(budget.totalBytes()),
                         Sizes.format(budget.pageBytes()),
                         Sizes.format(budget.heapBytes()));
-        ClusterPlatform cluster =
-                ClusterPlatform.start(config, budget.pageBytes(), metadata -> agree(config, settings, metadata));
+        ClusterPlatform cluster = ClusterPlatform.start(
+                config, budget.pageBytes(), account, metadata -> agree(config, settings, metadata));
         Platform platform = cluster.platform();
         EngineSettings engineSettings =
                 agree(config, settings, platform.metadata()).forEngine();
@@ -216,7 +220,7 @@ public final class NodeCommand implements Callable<Integer> {
                         CompletableFuture.delayedExecutor(FAREWELL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
     }
 
-    private void serveHttp(NodeConfig config, Backend backend, Optional<NodeSecurity> security) {
+    private void serveHttp(NodeConfig config, Backend backend, Capacity capacity, Optional<NodeSecurity> security) {
         List<Route> routes = new ArrayList<>(Routes.of(backend));
         security.ifPresent(secured -> routes.addAll(secured.routes()));
         Guard guard = security.isPresent() ? security.get() : Guard.OPEN;
@@ -230,6 +234,7 @@ public final class NodeCommand implements Callable<Integer> {
                     routes,
                     config.tls().map(NodeTls::context),
                     guard,
+                    capacity,
                     backend.metrics()::countRequest);
         } catch (IOException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();

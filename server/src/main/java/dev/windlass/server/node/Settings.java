@@ -105,7 +105,7 @@ public record Settings(
                 keptLinkWindows,
                 EngineSettings.DEFAULT_KEY_RETENTION,
                 maxSupersteps,
-                Runtime.getRuntime().maxMemory());
+                MemoryBudget.accountedBytes(Runtime.getRuntime().maxMemory()));
     }
 
     /** Returns the {@link SettingsOptions} that give these settings, whatever the defaults are. */

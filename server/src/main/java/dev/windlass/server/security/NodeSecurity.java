@@ -2,6 +2,7 @@ package dev.windlass.server.security;
 
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Guard;
@@ -24,7 +25,6 @@ public final class NodeSecurity implements Guard {
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
     private static final int MAX_TOKEN_CALLS = 16;
-    private static final long TOKEN_CALL_BYTES = 4 << 20;
 
     private record Started(TokenGuard guard, TokenCalls calls) {}
 
@@ -50,7 +50,7 @@ public final class NodeSecurity implements Guard {
     }
 
     public List<Route> routes() {
-        Lane lane = new Lane("calls about tokens", MAX_TOKEN_CALLS, TOKEN_CALL_BYTES);
+        Lane lane = new Lane("calls about tokens", MAX_TOKEN_CALLS, Use.CONTROL);
         return List.of(
                 new Route("GET", "/v1/tokens", Access.ADMIN, lane, (_, reply) -> calls().list(reply)),
                 new Route("POST", "/v1/tokens/{name}", Access.ADMIN, lane, (call, reply) -> calls().create(call, reply))

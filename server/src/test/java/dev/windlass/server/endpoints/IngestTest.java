@@ -9,6 +9,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.server.support.Caller.Answer;
 import java.io.ByteArrayInputStream;
 import java.net.Socket;
@@ -16,6 +18,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -133,7 +136,7 @@ class IngestTest extends ServedInMemory {
     }
 
     @Test
-    void refusesAtOnceWhileItsMemoryIsInUseAndStillReads() {
+    void refusesWhileItsMemoryIsInUseAndStillReads() {
         publish(0, "1,2,3");
         CompletableFuture<Void> entered = new CompletableFuture<>();
         CompletableFuture<Void> released = new CompletableFuture<>();
@@ -145,12 +148,18 @@ class IngestTest extends ServedInMemory {
         var held = CompletableFuture.supplyAsync(() -> node.links("held", BINARY, large), Thread::startVirtualThread);
         entered.join();
 
-        for (int i = 0; i < 5; i++) {
-            node.links("next", BINARY, large).problem(429, "64 MiB");
+        try (Reservation others = memory.open(Use.BATCHES)) {
+            others.resize(memory.limitBytes(Use.BATCHES) - 3L * large.length);
+            IntStream.range(0, 5)
+                    .mapToObj(_ -> CompletableFuture.runAsync(
+                            () -> node.links("next", BINARY, large).problem(429, "memory for batches of links"),
+                            Thread::startVirtualThread))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            assertThat(engine.pushBacks).hasValue(5);
+            node.lookup(List.of(1)).text();
+            node.get("/v1/status").text();
         }
-        assertThat(engine.pushBacks).hasValue(5);
-        node.lookup(List.of(1)).text();
-        node.get("/v1/status").text();
 
         released.complete(null);
         held.join().text();

@@ -5,6 +5,8 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
@@ -28,7 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class ServedInMemory {
     static final long MINUTE = 60_000;
 
-    /** Batches may take an eighth of this. */
     private static final long HEAP_BYTES = 512 << 20;
 
     private static final EngineSettings SETTINGS = new EngineSettings(
@@ -47,6 +48,7 @@ abstract class ServedInMemory {
     static final Duration LEASE = Duration.ofMillis(300);
 
     final MemoryMetadata metadata = new MemoryMetadata();
+    final MemoryAccount memory = new MemoryAccount(HEAP_BYTES, 1);
     MemoryEngine engine;
     Caller node;
     private HttpServer server;
@@ -79,6 +81,7 @@ abstract class ServedInMemory {
                 Routes.of(backend),
                 Optional.empty(),
                 Guard.OPEN,
+                new Capacity(memory, Integer.MAX_VALUE),
                 backend.metrics()::countRequest);
         node = new Caller(server.port());
         return backend;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.windlass.engine.memory.Use;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.BufferedReader;
@@ -22,10 +23,18 @@ class LimitsTest {
 
     @Test
     void aConnectionPastTheLimitIsToldSoWhileEarlierOnesAreServed() throws IOException {
-        Route route = new Route("GET", "/", Access.PUBLIC, new Lane("calls", 8, 0), (_, reply) -> reply.json(Map.of()));
+        Route route = new Route(
+                "GET", "/", Access.PUBLIC, new Lane("calls", 8, Use.CONTROL), (_, reply) -> reply.json(Map.of()));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         try (HttpServer server = HttpServer.start(
-                address, List.of(), List.of(route), Optional.empty(), Guard.OPEN, (_, _, _) -> {}, 1)) {
+                address,
+                List.of(),
+                List.of(route),
+                Optional.empty(),
+                Guard.OPEN,
+                Capacity.unlimited(),
+                (_, _, _) -> {},
+                1)) {
             Caller node = new Caller(server.port());
             try (Socket first = node.open(GET)) {
                 BufferedReader replies = new BufferedReader(new InputStreamReader(first.getInputStream(), UTF_8));
@@ -49,17 +58,19 @@ class LimitsTest {
 
     @Test
     void aLaneTakesASecondsWorthAtOnceAndThenItsRate() {
-        Lane lane = new Lane("calls", 2, 0);
+        Lane lane = new Lane("calls", 2, Use.CONTROL);
+        CallThreads threads = new CallThreads(8);
         long startNanos = System.nanoTime();
         int admitted = 0;
         Throwable refusal;
-        while ((refusal = catchThrowable(() -> lane.enter("").close())) == null) {
+        while ((refusal = catchThrowable(() -> lane.enter("", threads).close())) == null) {
             admitted++;
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
 
         assertThat(refusal).hasMessageContaining("200 calls a second");
         assertThat(admitted).isBetween(200, (int) (200 * (1 + seconds)));
-        RunningCluster.await("room", () -> catchThrowable(() -> lane.enter("").close()) == null);
+        RunningCluster.await(
+                "room", () -> catchThrowable(() -> lane.enter("", threads).close()) == null);
     }
 }

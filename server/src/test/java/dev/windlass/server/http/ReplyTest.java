@@ -3,6 +3,7 @@ package dev.windlass.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.memory.Use;
 import dev.windlass.server.support.Caller;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -58,9 +59,16 @@ class ReplyTest {
 
     private HttpServer serveEndlessJson(Guard guard) throws IOException {
         Page page = new Page(Collections.nCopies(Integer.MAX_VALUE, new Row("card:9")));
-        Route route = new Route("GET", "/", Access.READ, new Lane("calls", 1, 0), (_, reply) -> reply.json(page));
+        Route route =
+                new Route("GET", "/", Access.READ, new Lane("calls", 1, Use.READS), (_, reply) -> reply.json(page));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpServer.start(
-                address, List.of(), List.of(route), Optional.empty(), guard, (_, _, _) -> answered.countDown());
+                address,
+                List.of(),
+                List.of(route),
+                Optional.empty(),
+                guard,
+                Capacity.unlimited(),
+                (_, _, _) -> answered.countDown());
     }
 }

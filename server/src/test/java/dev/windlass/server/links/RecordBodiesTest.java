@@ -37,6 +37,7 @@ class RecordBodiesTest {
     }
 
     private static Batch decode(List<String> columns, Encoding encoding, String body) {
-        return new RecordBodies(InputColumns.ofTexts(columns)).decode(encoding, body.getBytes(UTF_8), Long.MAX_VALUE);
+        return new RecordBodies(InputColumns.ofTexts(columns))
+                .decode(encoding, body.getBytes(UTF_8), Long.MAX_VALUE, _ -> {});
     }
 }

@@ -43,6 +43,13 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void aContainerThatIsSmallerThanAnyNodeIsRefusedWithTheStepToTake() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> MemoryBudget.requireSmallestFits(256 * MIB))
+                .withMessageContaining("has 256m of memory, and a node needs 384m");
+    }
+
+    @Test
     void aHeapThatWasSizedToHoldTheStateIsRefusedWithTheStepToTake() {
         JvmSizing old = new JvmSizing(List.of("-Xms20g", "-Xmx20g", "-XX:+AlwaysPreTouch"));
 

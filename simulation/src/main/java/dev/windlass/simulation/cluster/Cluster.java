@@ -4,6 +4,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.simulation.platform.SimScratch;
@@ -16,6 +17,9 @@ import java.util.stream.IntStream;
 
 /** The nodes of one cluster, all started. */
 public final class Cluster {
+    /** Some tests shrink the heap below the size of one request. */
+    private static final long LEAST_ACCOUNT_BYTES = 1 << 20;
+
     private final Site site;
     private final EngineSettings settings;
     private final Tuning tuning;
@@ -51,7 +55,8 @@ public final class Cluster {
         if (!process(node).isAlive()) {
             NodeProcess process = site.topology().machine(node).boot();
             scratches[node] = new SimScratch(site.meter(), process);
-            platforms[node] = site.platformFor(process, scratches[node], pageBytes);
+            MemoryAccount memory = new MemoryAccount(Math.max(LEAST_ACCOUNT_BYTES, settings.memoryBytes()), 1);
+            platforms[node] = site.platformFor(process, scratches[node], pageBytes, memory);
             engines[node] = Node.start(node, settings, tuning, plan, platforms[node]);
         }
     }
@@ -80,6 +85,10 @@ public final class Cluster {
 
     public PagePool pages(int node) {
         return platforms[node].pages();
+    }
+
+    public MemoryAccount memory(int node) {
+        return platforms[node].memory();
     }
 
     public long scratchBytes() {

@@ -1,5 +1,6 @@
 package dev.windlass.simulation.platform;
 
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Platform;
@@ -44,6 +45,10 @@ public final class Site {
     }
 
     public Platform platformFor(NodeProcess process, SimScratch scratch, long pageCapacityBytes) {
+        return platformFor(process, scratch, pageCapacityBytes, MemoryAccount.unlimited());
+    }
+
+    public Platform platformFor(NodeProcess process, SimScratch scratch, long pageCapacityBytes, MemoryAccount memory) {
         return new Platform(
                 new UUID(0, world.seed()),
                 new SimScheduler(meter, process),
@@ -52,6 +57,7 @@ public final class Site {
                 new SimMetadata(this, process),
                 scratch,
                 new PagePool(PAGE_BYTES, pageCapacityBytes, Arena.ofAuto()),
+                memory,
                 disk(process.node()).mountedBy(process, () -> ledgers.bytesOn(process.node())),
                 () -> heardLineups[process.node()]);
     }

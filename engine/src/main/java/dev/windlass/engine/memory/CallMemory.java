@@ -1,0 +1,56 @@
+package dev.windlass.engine.memory;
+
+import dev.windlass.engine.EngineException;
+import java.util.Optional;
+
+/**
+ * What one client's call holds. Its reservation stays at the most that the call has needed, since its next round of questions
+ * will need as much again. Any thread may use it.
+ */
+public final class CallMemory {
+    /** Bound on the thread that serves a call, so that whatever the call asks of the engine is counted against it. */
+    public static final ScopedValue<CallMemory> CURRENT = ScopedValue.newInstance();
+
+    private final Reservation reservation;
+    private long heldBytes;
+
+    public CallMemory(Reservation reservation) {
+        this.reservation = reservation;
+    }
+
+    public static Optional<CallMemory> current() {
+        return CURRENT.isBound() ? Optional.of(CURRENT.get()) : Optional.empty();
+    }
+
+    /** Tells whether the call is bulk work, which gives way to windows. */
+    public boolean isExport() {
+        return reservation.use() == Use.EXPORTS;
+    }
+
+    public synchronized long heldBytes() {
+        return heldBytes;
+    }
+
+    /**
+     * Counts further bytes, without waiting. An export always gets them: its pages are bounded, it has reserved for them
+     * before its first, and a refusal would waste all that it has sent.
+     *
+     * @throws EngineException if there is no room
+     */
+    public synchronized void take(long bytes) {
+        long needed = heldBytes + bytes;
+        if (needed > reservation.bytes()) {
+            if (isExport()) {
+                reservation.resize(needed);
+            } else {
+                reservation.require(needed);
+            }
+        }
+        heldBytes = needed;
+    }
+
+    /** Counts bytes as free for this call's next step. */
+    public synchronized void give(long bytes) {
+        heldBytes -= bytes;
+    }
+}

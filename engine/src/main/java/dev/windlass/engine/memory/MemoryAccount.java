@@ -1,0 +1,255 @@
+package dev.windlass.engine.memory;
+
+import dev.windlass.api.Rows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Shares out one node's heap. Any thread may use it, and it never blocks. A reservation may grow:
+ *
+ * <ol>
+ *   <li>within its use's own part, always;
+ *   <li>into the pool, if there is room and its use is below its limit. Vital uses come first, and then the requests in the
+ *       order in which they began to wait;
+ *   <li>past the pool, if it is its use's oldest. So every use moves on, and reservations that grow in steps cannot wait for
+ *       each other. Requests may overdraw only by a part of the collector's room.
+ * </ol>
+ */
+public final class MemoryAccount {
+    /** The rest is for the collector to work in. */
+    private static final double RESERVABLE_SHARE = 0.8;
+
+    private static final double OVERDRAFT_SHARE = 0.1;
+    private static final int ARRAY_HEADER_BYTES = 16;
+
+    private final long heapBytes;
+    private final long regionBytes;
+    private final long poolBytes;
+    private final long overdraftBytes;
+    private final Map<Use, Balance> balances = new EnumMap<>(Use.class);
+    private final List<Waiter> waiters = new ArrayList<>();
+    private long borrowedBytes;
+
+    private record Waiter(Reservation reservation, long bytes, CompletableFuture<Void> granted) {}
+
+    /**
+     * Opens an account.
+     *
+     * @param heapBytes the heap, less what the node needs whatever it does
+     * @param regionBytes the size of the collector's regions, or 1 if it has none
+     */
+    public MemoryAccount(long heapBytes, long regionBytes) {
+        this.heapBytes = heapBytes;
+        this.regionBytes = regionBytes;
+        Arrays.stream(Use.values()).forEach(use -> balances.put(use, new Balance(use.ownBytes(heapBytes))));
+        this.poolBytes = reservableBytes()
+                - balances.values().stream()
+                        .mapToLong(balance -> balance.ownBytes)
+                        .sum();
+        this.overdraftBytes = (long) (heapBytes * OVERDRAFT_SHARE);
+    }
+
+    /** Returns an account that refuses nothing, for a job that runs in a command or a test. */
+    public static MemoryAccount unlimited() {
+        return new MemoryAccount(1L << 50, 1);
+    }
+
+    /** Opens an empty reservation. It counts as its use's oldest until it is closed, so it should not lie idle. */
+    public synchronized Reservation open(Use use) {
+        Reservation reservation = new Reservation(this, use);
+        balanceOf(use).oldestFirst.add(reservation);
+        return reservation;
+    }
+
+    /** Opens a reservation of some size, or throws its {@link Reservation#refusal}. */
+    public Reservation reserve(Use use, long bytes) {
+        Reservation reservation = open(use);
+        if (!reservation.tryResize(bytes)) {
+            reservation.close();
+            throw reservation.refusal(bytes);
+        }
+        return reservation;
+    }
+
+    /** Opens a reservation for memory that comes and goes, or that can do without. It never counts as the oldest. */
+    public Reservation openGauge(Use use) {
+        return new Reservation(this, use);
+    }
+
+    /** Returns what an array of so many bytes takes. One of over half a region takes whole ones. */
+    public long sizeOfArray(long bytes) {
+        long withHeader = bytes + ARRAY_HEADER_BYTES;
+        return withHeader > regionBytes / 2 && regionBytes > 1
+                ? Math.ceilDiv(withHeader, regionBytes) * regionBytes
+                : bytes;
+    }
+
+    public long sizeOf(Rows rows) {
+        return rows.heapBytes(this::sizeOfArray);
+    }
+
+    public long sizeOf(List<Rows> batches) {
+        return batches.stream().mapToLong(this::sizeOf).sum();
+    }
+
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    public long reservableBytes() {
+        return (long) (heapBytes * RESERVABLE_SHARE);
+    }
+
+    /** Returns the most that one request can get, when nothing else borrows. */
+    public long largestBytes(Use use) {
+        return use.ownBytes(heapBytes) + poolBytes + overdraftBytes;
+    }
+
+    /** Returns the most that all reservations of a use can get together. */
+    public long limitBytes(Use use) {
+        return use.mostBytes(heapBytes);
+    }
+
+    public synchronized long reservedBytes(Use use) {
+        return balanceOf(use).reservedBytes;
+    }
+
+    boolean tryResize(Reservation reservation, long bytes) {
+        synchronized (this) {
+            if (bytes > reservation.bytes()) {
+                boolean granted = allows(reservation, bytes, isPoolAwaited(reservation));
+                if (granted) {
+                    book(reservation, bytes);
+                }
+                return granted;
+            }
+        }
+        resize(reservation, bytes);
+        return true;
+    }
+
+    synchronized CompletableFuture<Void> growWhenFree(Reservation reservation, long bytes) {
+        if (bytes <= reservation.bytes() || tryResize(reservation, bytes)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Waiter waiter = new Waiter(reservation, bytes, new CompletableFuture<>());
+        int place = reservation.use().isVital()
+                ? (int) waiters.stream()
+                        .filter(other -> other.reservation().use().isVital())
+                        .count()
+                : waiters.size();
+        waiters.add(place, waiter);
+        return waiter.granted();
+    }
+
+    /** Also ends the reservation's wait, if it has one. */
+    void resize(Reservation reservation, long bytes) {
+        List<Waiter> served;
+        synchronized (this) {
+            book(reservation, bytes);
+            if (waiters.isEmpty()) {
+                return;
+            }
+            waiters.removeIf(waiter -> waiter.reservation() == reservation);
+            served = serveWaiters();
+        }
+        // Outside the lock, since this runs the waiters' code.
+        served.forEach(waiter -> waiter.granted().complete(null));
+    }
+
+    void close(Reservation reservation) {
+        synchronized (this) {
+            balanceOf(reservation.use()).oldestFirst.remove(reservation);
+            reservation.markClosed();
+        }
+        resize(reservation, 0);
+    }
+
+    private List<Waiter> serveWaiters() {
+        List<Waiter> served = new ArrayList<>();
+        boolean poolAwaited = false;
+        for (var all = waiters.iterator(); all.hasNext(); ) {
+            Waiter waiter = all.next();
+            if (allows(waiter.reservation(), waiter.bytes(), poolAwaited)) {
+                book(waiter.reservation(), waiter.bytes());
+                served.add(waiter);
+                all.remove();
+            } else {
+                poolAwaited |= waitsForPool(waiter);
+            }
+        }
+        return served;
+    }
+
+    /** Tells whether somebody who comes before a new reservation is waiting for the pool. */
+    private boolean isPoolAwaited(Reservation reservation) {
+        for (Waiter waiter : waiters) {
+            if ((waiter.reservation().use().isVital() || !reservation.use().isVital()) && waitsForPool(waiter)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** One that its own use's limit holds back has no claim on what others leave. */
+    private boolean waitsForPool(Waiter waiter) {
+        return isOldest(waiter.reservation()) || isWithinLimit(waiter.reservation(), waiter.bytes());
+    }
+
+    private boolean allows(Reservation reservation, long bytes, boolean poolAwaited) {
+        long moreBorrowed = balanceOf(reservation.use()).moreBorrowed(bytes - reservation.bytes());
+        if (moreBorrowed <= 0) {
+            return true;
+        }
+        if (isOldest(reservation)) {
+            return reservation.use().isVital() || borrowedBytes + moreBorrowed <= poolBytes + overdraftBytes;
+        }
+        return !poolAwaited && isWithinLimit(reservation, bytes) && borrowedBytes + moreBorrowed <= poolBytes;
+    }
+
+    private boolean isWithinLimit(Reservation reservation, long bytes) {
+        return balanceOf(reservation.use()).reservedBytes + bytes - reservation.bytes()
+                <= limitBytes(reservation.use());
+    }
+
+    private boolean isOldest(Reservation reservation) {
+        SequencedSet<Reservation> open = balanceOf(reservation.use()).oldestFirst;
+        return !open.isEmpty() && open.getFirst() == reservation;
+    }
+
+    /** An answer may arrive after its caller has gone, so a closed reservation stays empty. */
+    private void book(Reservation reservation, long wantedBytes) {
+        long bytes = reservation.isClosed() ? 0 : wantedBytes;
+        Balance balance = balanceOf(reservation.use());
+        long change = bytes - reservation.bytes();
+        borrowedBytes += balance.moreBorrowed(change);
+        balance.reservedBytes += change;
+        reservation.setBytes(bytes);
+    }
+
+    private Balance balanceOf(Use use) {
+        return Objects.requireNonNull(balances.get(use));
+    }
+
+    private static final class Balance {
+        final long ownBytes;
+        final SequencedSet<Reservation> oldestFirst = new LinkedHashSet<>();
+        long reservedBytes;
+
+        Balance(long ownBytes) {
+            this.ownBytes = ownBytes;
+        }
+
+        /** Returns by how much a change would change what this use borrows. */
+        long moreBorrowed(long change) {
+            return Math.max(0, reservedBytes + change - ownBytes) - Math.max(0, reservedBytes - ownBytes);
+        }
+    }
+}

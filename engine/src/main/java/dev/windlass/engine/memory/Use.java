@@ -1,0 +1,59 @@
+package dev.windlass.engine.memory;
+
+/**
+ * What memory is reserved for. Each use has a part of the heap that no other can take, and borrows the rest from a pool that
+ * all share. Parts are in thousandths of the heap.
+ */
+public enum Use {
+    /** Most of a job's objects cannot be measured, so a pass's size follows from this part. */
+    PASSES("passes", Urgency.VITAL, 220, 1_000),
+    MAIL("messages of loops", Urgency.VITAL, 20, 250),
+    INPUT("accepted input", Urgency.VITAL, 40, 1_000),
+    JOURNALS("reads of journals", Urgency.VITAL, 30, 125),
+    NETWORK("frames between nodes", Urgency.VITAL, 10, 1_000),
+    INTAKE("batches that wait for a verdict", Urgency.REQUEST, 10, 250),
+    ANSWERS("answers to other nodes", Urgency.REQUEST, 10, 200),
+    BATCHES("batches of links", Urgency.REQUEST, 10, 200),
+    READS("reads", Urgency.REQUEST, 25, 200),
+    EXPORTS("exports", Urgency.REQUEST, 0, 250),
+    WAITS("calls that wait for windows", Urgency.REQUEST, 30, 120),
+    LISTS("lists of accounts", Urgency.REQUEST, 5, 100),
+    WATCHES("streams of watchlists", Urgency.REQUEST, 0, 50),
+    CONTROL("status and administration", Urgency.REQUEST, 10, 100),
+    CONNECTIONS("connections", Urgency.REQUEST, 20, 150);
+
+    enum Urgency {
+        /** Windows and recovery depend on it. It never waits behind a request, and is never refused for good. */
+        VITAL,
+        /** Its client can be told to come back. */
+        REQUEST
+    }
+
+    private final String description;
+    private final Urgency urgency;
+    private final int ownThousandths;
+    private final int mostThousandths;
+
+    Use(String description, Urgency urgency, int ownThousandths, int mostThousandths) {
+        this.description = description;
+        this.urgency = urgency;
+        this.ownThousandths = ownThousandths;
+        this.mostThousandths = mostThousandths;
+    }
+
+    public String description() {
+        return description;
+    }
+
+    boolean isVital() {
+        return urgency == Urgency.VITAL;
+    }
+
+    long ownBytes(long heapBytes) {
+        return heapBytes * ownThousandths / 1_000;
+    }
+
+    long mostBytes(long heapBytes) {
+        return heapBytes * mostThousandths / 1_000;
+    }
+}

@@ -1,0 +1,93 @@
+package dev.windlass.server.http;
+
+import dev.windlass.engine.memory.CallMemory;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** One call's part of the node's memory. The call's thread waits a little for room, and is then refused with a 429. */
+public final class CallRoom implements AutoCloseable {
+    /** Long enough to ride out a burst, and well below the time after which a client gives up. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+
+    /** The request and its reply as objects, the buffers of a JSON writer, and the stack of a fiber or a virtual thread. */
+    private static final int WAITING_CALL_BYTES = 28 << 10;
+
+    private static final int WORKING_CALL_BYTES = WAITING_CALL_BYTES + Reply.BUFFER_BYTES;
+
+    private final MemoryAccount account;
+    private final Reservation reservation;
+    private final CallMemory memory;
+    private final Runnable onDelay;
+    private final int ownBytes;
+    private long patienceNanos = LONGEST_WAIT.toNanos();
+    private boolean delayed;
+
+    /** {@code onDelay} is told once, before the call first waits or is refused. */
+    CallRoom(MemoryAccount account, Lane lane, Runnable onDelay) {
+        this.account = account;
+        this.reservation = account.open(lane.use());
+        this.memory = new CallMemory(reservation);
+        this.onDelay = onDelay;
+        this.ownBytes = lane.onlyWaits() ? WAITING_CALL_BYTES : WORKING_CALL_BYTES;
+    }
+
+    /** Tells what things take, and how much there is. */
+    public MemoryAccount account() {
+        return account;
+    }
+
+    /** Counts further bytes until the call ends. */
+    public void take(long bytes) {
+        expect(bytes);
+        memory.take(bytes);
+    }
+
+    /** Makes room for further bytes without counting them. That is for the engine's answers, which are counted as they arrive. */
+    public void expect(long bytes) {
+        long total = memory.heldBytes() + bytes;
+        if (total > reservation.bytes() && !reservation.tryResize(total)) {
+            awaitRoom(total);
+        }
+    }
+
+    /** Replaces all that the endpoint has counted so far, and gives back what is spare. No answer may be on its way. */
+    public void holdOnly(long bytes) {
+        memory.give(memory.heldBytes());
+        take(ownBytes + bytes);
+        reservation.resize(memory.heldBytes());
+    }
+
+    CallMemory memory() {
+        return memory;
+    }
+
+    @Override
+    public void close() {
+        reservation.close();
+    }
+
+    private void awaitRoom(long total) {
+        if (!reservation.canEverHave(total)) {
+            throw Problem.of(reservation.refusal(total));
+        }
+        if (!delayed) {
+            delayed = true;
+            onDelay.run();
+        }
+        long startNanos = System.nanoTime();
+        try {
+            reservation.growWhenFree(total).get(patienceNanos, TimeUnit.NANOSECONDS);
+        } catch (TimeoutException | ExecutionException _) {
+            throw Problem.of(reservation.refusal(total));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw Problem.of(reservation.refusal(total));
+        } finally {
+            patienceNanos -= System.nanoTime() - startNanos;
+        }
+    }
+}
