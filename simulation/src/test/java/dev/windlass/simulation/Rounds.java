@@ -140,14 +140,14 @@ public final class Rounds {
             LauncherDiscoveryRequest request = request(selectMethod(test.getJavaClass(), test.getJavaMethod()));
             Lock share = test.getJavaClass().isAnnotationPresent(Isolated.class) ? jvm.writeLock() : jvm.readLock();
             share.lock();
-            long start = System.nanoTime();
             try {
+                long start = System.nanoTime();
                 ScopedValue.where(CURRENT, this)
                         .run(() -> LauncherFactory.create().execute(request, this));
+                tally.nanos.add(System.nanoTime() - start);
             } finally {
                 share.unlock();
             }
-            tally.nanos.add(System.nanoTime() - start);
             if (!reseeded && tally.failedRounds.isEmpty()) {
                 tallies.remove(name(test));
             }
