@@ -20,7 +20,7 @@ The test needs one guard. Row numbers share many ids with a column of small inte
 first column that counts up by one stops the file too. The price is that a tiny file such as `1,2,0` and `3,4,60` has no
 evidence either way, and stops.
 
-Two formats are still recognised by name, because only their own first line tells them from a plain list: Matrix Market's size
+Two formats are recognised by name, because only their own first line tells them from a plain list: Matrix Market's size
 row looks exactly like a link, and KONECT's `% bip` is the only sign of two kinds of id.
 
 ## Two kinds of id
@@ -53,6 +53,41 @@ A unit is not needed where it changes nothing. `components` goes on without it, 
 A sibling turned up here: a column named `time_milliseconds` was read as seconds, because its name ends in "seconds".
 
 Over HTTP a date before 1970 is now `invalid`. A negative number stays `late`, as the windows' definition has it.
+
+## Exports that read back
+
+The rule above left our own exports wrong. Under `src,dst,time,kind`, 500000000 is milliseconds in an export of a replay's sixth day,
+and seconds in anybody else's file. An export of one link at 20240131 ms was even read as a date.
+
+| Option | Result |
+|---|---|
+| Always milliseconds under that header | Moves every ordinary file of Unix seconds with a `kind` column to January 1970, in silence. |
+| Stop under that header | Breaks those files, and the export still does not read back. |
+| Name the column `time_ms`, or write dates | Breaks programs that read the export. |
+| Write the doubtful times with leading zeros, in 13 digits (kept) | Every parser of integers reads the same number. A program that compares the text sees a change, but only for times in 44 days of 1970. |
+
+Padding all times before 1980 would have made the reader's rule simpler, but would change far more exports. The seeded test of random
+exports then found a case that I had missed: a path with one link from a replay and two from live traffic lost the first as "another unit".
+
+## A second round of real files
+
+Twelve of 28 small files still failed: four were misread in silence and eight were refused for no good reason.
+
+- **Headers.** A name had to be a plain word, so `:START_ID` became an account. Now a cell stands out if it is more like a name than
+  anything below it: a word above ids with punctuation, text without digits above ids with them, or anything above numbers. Allowing
+  punctuation in a word was simpler, but would have made `buyer,seller` above e-mail addresses a link. Two names that differ only in
+  their side (`txId1,txId2`, `id_l,id_r`) need no 20 rows of evidence. `V1,V2,V3` is no pair, and `A1,A2` above `B1,B2` is a link.
+- **Times.** `components` refused rows, and whole files, for times that cannot change a label. It now takes such a time as 0. Ignoring
+  the column altogether was simpler still, but a row that ends before its time is the only sign of a title or of a cut last line.
+- **Empty last cells.** A row's length was counted up to its last value, so `2,3,` looked like a row of an adjacency list. Separators are
+  counted now.
+- **Graph formats.** No general rule tells Pajek's `1 "north"` from a link, and its `*Edges` line can come after the sample. So these
+  formats are known by their first line, only to be refused.
+- **Backslashes.** Detecting them would be a guess, since `"C:\"` is a whole value in RFC 4180. They take an option.
+
+The new rules added 141 lines, and the package ended 14 lines shorter than it began. One formatter with optional sections replaced a
+list of eleven that were tried in turn, and the rest came from plumbing. On four shared cores, with 3 to 6 million rows, the command's
+CPU time stayed within the spread of its runs.
 
 ## Gzip
 

@@ -46,7 +46,7 @@ record Exports(Backend backend) {
     void links(Call call, Reply reply) {
         backend.requireComponents();
         long window = backend.windowInPath(call);
-        LinksCsv csv = new LinksCsv(csvOf(window, reply));
+        LinksCsv csv = LinksCsv.ofExport(csvOf(window, reply));
         backend.engine().readInput(window, csv::write);
         csv.flush();
     }

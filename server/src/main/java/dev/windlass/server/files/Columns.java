@@ -24,10 +24,12 @@ final class Columns {
     private final List<String> names;
     private final Sample body;
     private final FileOptions options;
+    private final Timing timing;
     private final int available;
     private final Map<Role, Integer> chosen = new EnumMap<>(Role.class);
 
-    private Columns(Layout layout) {
+    private Columns(Layout layout, Timing timing) {
+        this.timing = timing;
         names = layout.names();
         body = layout.body();
         options = layout.options();
@@ -39,30 +41,29 @@ final class Columns {
 
     /** Finds only the time, for a job whose other columns go by their own names. */
     static Columns ofTime(Layout layout) {
-        Columns columns = new Columns(layout);
+        Columns columns = new Columns(layout, Timing.OPTIONAL);
         columns.takeOnly(Role.TIME, Role.columnsNamed(Role.TIME.word(), layout.names()));
-        columns.requireTime(Timing.OPTIONAL);
+        columns.requireTime();
         return columns;
     }
 
-    static Columns ofLinks(Layout layout, Timing timing, boolean weighted) {
-        Columns columns = new Columns(layout);
-        columns.findAll(timing, weighted);
-        return columns;
-    }
-
-    private void findAll(Timing timing, boolean weighted) {
+    /** Finds the columns of links. */
+    Columns(Layout layout, Timing timing, boolean weighted) {
+        this(layout, timing);
         takeGiven(Role.SRC, options.src);
         takeGiven(Role.DST, options.dst);
         takeGiven(Role.KIND, options.kind);
         takeGiven(Role.WEIGHT, weighted ? options.weight : FileOptions.NO_COLUMN);
+        if (options.time == null) {
+            free(this::holdsTimesOfDay).stream().findFirst().ifPresent(column -> chosen.put(Role.TIME_OF_DAY, column));
+        }
         Stream.of(Role.values()).forEach(role -> takeOnly(role, role.columnsIn(names)));
-        takeOnly(Role.TIME, free(column -> body.mostly(column, Dates::looksLikeDate)));
+        takeOnly(Role.TIME, free(this::holdsDates));
         boolean needsTime = timing == Timing.REQUIRED || options.timeScale != null;
         if (names.isEmpty() && needsTime && free(this::holdsNumbers).size() == 1) {
             takeOnly(Role.TIME, free(this::holdsNumbers));
         }
-        findAccounts(timing);
+        findAccounts();
         if (names.isEmpty()) {
             // Under an unknown name, by contrast, a large number is as likely a card or an amount as a time.
             takeOnly(Role.TIME, free(this::holdsUnixTimes));
@@ -76,14 +77,14 @@ final class Columns {
         if (!chosen.containsKey(Role.WEIGHT) && !free(this::holdsNumbers).isEmpty()) {
             throw failure("cannot tell which column holds the weights. Name it with --weight, or add --weight none");
         }
-        requireTime(timing);
+        requireTime();
     }
 
-    /** An option about times must not be ignored. */
-    private void requireTime(Timing timing) {
-        boolean timeIsMeant =
-                !chosen.containsKey(Role.TIME) && (options.timeScale != null || options.dateOrder != null);
-        if (of(Role.TIME) == NONE && (timeIsMeant || timing == Timing.REQUIRED)) {
+    /** An option about times must not be ignored, nor a time of day that lacks its date. */
+    private void requireTime() {
+        boolean meant = options.time == null && (options.timeScale != null || options.dateOrder != null);
+        boolean lacksDate = of(Role.TIME_OF_DAY) != NONE && timing.isForAJob();
+        if (of(Role.TIME) == NONE && (meant || lacksDate || timing == Timing.REQUIRED)) {
             throw failure("found no column of times. Name it with --time");
         }
     }
@@ -95,7 +96,11 @@ final class Columns {
 
     /** Returns the name of a role's column, which is empty if it has none. */
     String nameOf(Role role) {
-        return of(role) == NONE || names.isEmpty() ? "" : names.get(of(role));
+        return nameOf(of(role));
+    }
+
+    private String nameOf(int column) {
+        return column == NONE || names.isEmpty() ? "" : names.get(column);
     }
 
     /** Returns the most values that a row may have. With more, a separator inside a value has shifted the rest. */
@@ -109,8 +114,7 @@ final class Columns {
         if (!(options.srcPrefix + options.dstPrefix).isEmpty() || (options.src != null && options.dst != null)) {
             return false;
         }
-        return body.comments().stream().anyMatch(text -> text.matches("(?is).*\\b(bip|bipartite|two-mode)\\b.*"))
-                || !Role.areOneKind(nameOf(Role.SRC), nameOf(Role.DST));
+        return body.commentsMention("bip|bipartite|two-mode") || !Role.areOneKind(nameOf(Role.SRC), nameOf(Role.DST));
     }
 
     /** Tells whether the columns are called as in the HTTP interface, which defines what they hold. */
@@ -147,30 +151,32 @@ final class Columns {
         chosen.put(role, column);
     }
 
-    /** Gives a role that has no column yet the one candidate, and refuses to choose among several. */
+    /** Gives a role that has no column yet the one candidate, and refuses a choice that changes the result. */
     private void takeOnly(Role role, List<Integer> candidates) {
         List<Integer> left = free(candidates::contains);
         if (chosen.containsKey(role) || left.isEmpty()) {
             return;
         }
-        if (left.size() > 1) {
+        boolean changesResult = timing != Timing.UNIMPORTANT || (role != Role.TIME && role != Role.KIND);
+        if (left.size() > 1 && changesResult) {
             throw new CommandFailure("the %1$s could be in %2$s. Choose one with --%1$s"
                     .formatted(role.word(), left.stream().map(this::describe).collect(joining(" or "))));
         }
         chosen.put(role, left.getFirst());
     }
 
-    private void findAccounts(Timing timing) {
+    private void findAccounts() {
         List<Role> missing =
                 Stream.of(Role.SRC, Role.DST).filter(role -> of(role) == NONE).toList();
         List<Integer> candidates = free(Role.accountColumnsIn(names)::contains);
         if (candidates.size() != missing.size()) {
             // A column named for another role, such as a weight that is not wanted, holds no accounts.
-            candidates = free(column -> names.isEmpty() || !Role.isAnyCalled(names.get(column)));
+            candidates = free(column -> !holdsDates(column) && !Role.isAnyCalled(nameOf(column)));
         }
-        if (names.isEmpty() && missing.size() == 2 && candidates.size() > 2) {
-            requireAccountsIn(candidates.get(0), candidates.get(1), timing);
-        } else if (!missing.isEmpty() && candidates.size() != missing.size()) {
+        boolean firstTwo = missing.size() == 2
+                && candidates.size() > 2
+                && (names.isEmpty() ? holdAccounts(candidates.get(0), candidates.get(1)) : startsWithPair(candidates));
+        if (!missing.isEmpty() && candidates.size() != missing.size() && !firstTwo) {
             throw failure("cannot tell which two columns hold the accounts. Name them with --src and --dst");
         }
         for (int i = 0; i < missing.size(); i++) {
@@ -178,26 +184,30 @@ final class Columns {
         }
     }
 
+    /** Names that go on counting, as V1,V2,V3 do, say nothing about their columns. */
+    private boolean startsWithPair(List<Integer> columns) {
+        List<String> first = columns.stream().map(names::get).toList();
+        return Role.areOneKind(first.get(0), first.get(1)) && !Role.areOneKind(first.get(1), first.get(2));
+    }
+
     /** With no header the accounts come first, but only if the column after them cannot hold accounts just as well. */
-    private void requireAccountsIn(int first, int second, Timing timing) {
+    private boolean holdAccounts(int first, int second) {
         int third = second + 1;
         boolean timeFirst = holdsUnixTimes(first) || holdsUnixTimes(second);
         if (chosen.containsValue(third) || (holdsUnixTimes(third) && !timeFirst)) {
-            return;
+            return true;
         }
         boolean fractions = body.values(third).stream().anyMatch(value -> value.matches("-?[0-9]*[.,]0*[1-9][0-9]*"));
-        boolean jobsWeights = timing.isForAJob() && holdsNumbers(third) && !timeFirst;
-        boolean uneven = body.rows().stream().map(Line::width).distinct().count() > 1;
-        if (uneven && !(fractions && jobsWeights)) {
+        boolean weightsExpected = timing.isForAJob() || body.commentsMention("a?sym|(pos|multi)?weighted");
+        boolean weights = weightsExpected && holdsNumbers(third) && !timeFirst;
+        if (body.rows().stream().map(Line::length).distinct().count() > 1 && !(fractions && weights)) {
             throw failure("its rows differ in length, as an adjacency list's do. Write one link on each line, add"
                     + " --skip-lines N to leave out a title, or name the accounts' columns with --src and --dst");
         }
         // The ends of links share their ids, as a time, a row's number or a relation does with neither.
         boolean shareIds =
                 body.shared(first, second) > 2 * Math.max(body.shared(first, third), body.shared(second, third));
-        if (!fractions && !jobsWeights && (!shareIds || numbersTheRows(first, second))) {
-            throw failure("cannot tell which two columns hold the accounts. Name them with --src and --dst");
-        }
+        return fractions || weights || (shareIds && !numbersTheRows(first, second));
     }
 
     /** Tells whether a column counts up by one, other than as the ids along a chain do. */
@@ -213,6 +223,16 @@ final class Columns {
         return body.mostly(column, Sample::isNumber);
     }
 
+    private boolean holdsDates(int column) {
+        return body.mostly(column, Dates::looksLikeDate);
+    }
+
+    /** A duration looks the same, so the column must also be named as a time, or follow the date. */
+    private boolean holdsTimesOfDay(int column) {
+        return body.mostly(column, Dates::looksLikeTimeOfDay)
+                && (holdsDates(column - 1) || Role.TIME.isCalled(nameOf(column)));
+    }
+
     private boolean holdsUnixTimes(int column) {
         return body.mostly(column, TimeScale::looksLikeUnixTime);
     }
@@ -225,14 +245,9 @@ final class Columns {
     }
 
     /** Adds what there is to choose from. */
-    private CommandFailure failure(String problem) {
-        return new CommandFailure(problem
-                + (names.isEmpty()
-                        ? ". The file has no header, and %s has %d column(s)"
-                                .formatted(
-                                        body.rows().getFirst().describe(),
-                                        body.rows().getFirst().width())
-                        : ". The columns are "
-                                + names.stream().limit(30).map(Excerpts::quote).collect(joining(", "))));
+    CommandFailure failure(String problem) {
+        List<String> shown = names.isEmpty() ? body.rows().getFirst().cells() : names;
+        String cells = shown.stream().limit(30).map(Excerpts::quote).collect(joining(", "));
+        return new CommandFailure(problem + (names.isEmpty() ? ". The first row is " : ". The columns are ") + cells);
     }
 }

@@ -8,11 +8,18 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import dev.windlass.server.CommandFailure;
 import java.util.Iterator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of separated values, with quotes as in RFC 4180. Spaces around a value are dropped unless they are quoted. */
 final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
     private static final char[] SPACE = {' '};
+    /** The library knows only a # in the first column. Here a mark needs a space after it, so that %41 stays an id. */
+    private static final Pattern COMMENT = Pattern.compile("(?s)([#%]|//)[#%/]*( .*)?|```.*");
+
+    /** What a database's shell prints round a table: rules, and a count of the rows. */
+    private static final Pattern FRAME = Pattern.compile("[-+:]{5,}|\\([0-9]+ ?rows? ?(affected)?\\)");
+
     private static final int DATE_LENGTH = "2024-01-31".length();
 
     private final Row row = new Row();
@@ -26,7 +33,7 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
         this.spaceSeparated = separator == Separator.SPACE;
         this.comments = comments;
         rows = CsvReader.builder()
-                .fieldSeparator(separator.character())
+                .fieldSeparator(separator.character)
                 .commentStrategy(comments ? CommentStrategy.READ : CommentStrategy.NONE)
                 .skipEmptyLines(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -46,7 +53,7 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
         } catch (CsvParseException e) {
             throw new CommandFailure(
                     "line " + row.line() + " has a quote that is not closed at the end of its value."
-                            + " Close it, and write a quote inside a value as two",
+                            + " Write a quote inside a value as two, or add --backslash-escapes if it is written as \\\"",
                     e);
         }
     }
@@ -75,8 +82,9 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
             if (spaceSeparated && from == to) {
                 return;
             }
-            if (comments && row.cells() == 0 && from < to && startsComment(chars, from, to)) {
-                row.markComment();
+            if (comments && row.cells() == 0 && from < to && "#%/`".indexOf(chars[from]) >= 0) {
+                row.isComment =
+                        COMMENT.matcher(new String(chars, from, to - from)).matches();
             } else if (spaceSeparated && continuesDate(chars, from, to)) {
                 row.extendCell(SPACE, 0, 1);
                 row.extendCell(chars, from, to);
@@ -91,18 +99,6 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
         return c == ' ' || c == '\t' || c == '\u00a0' || c == '\ufeff';
     }
 
-    /** The library knows only a # in the first column. Here a mark needs a space after it, so that %41 stays an id. */
-    private static boolean startsComment(char[] chars, int from, int to) {
-        if (chars[from] == '`') {
-            return JsonRows.isComment(new String(chars, from, to - from));
-        }
-        int end = from;
-        while (end < to && (chars[end] == '#' || chars[end] == '%' || chars[end] == '/')) {
-            end++;
-        }
-        return end > from && (end == to || chars[end] == ' ') && (chars[from] != '/' || end > from + 1);
-    }
-
     /** Tells whether a value is the time of day of the date before it, which a space has cut in two. */
     private boolean continuesDate(char[] chars, int from, int to) {
         int last = row.cells() - 1;
@@ -115,7 +111,7 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
 
     @Override
     protected void setComment(char[] chars, int offset, int length) {
-        row.markComment();
+        row.isComment = true;
         row.addCell(chars, offset, offset + length);
     }
 
@@ -124,6 +120,14 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
 
     @Override
     protected Row buildRecord() {
+        // Most rows end in a digit or a letter, which spares them the pattern.
+        int end = row.offset(row.width() - 1) + row.length(row.width() - 1);
+        if (comments
+                && end > 0
+                && row.bytes()[end - 1] < '0'
+                && FRAME.matcher(row.joined()).matches()) {
+            row.isComment = true;
+        }
         return row;
     }
 

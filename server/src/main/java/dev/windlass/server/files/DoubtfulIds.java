@@ -30,10 +30,10 @@ final class DoubtfulIds {
 
     private DoubtfulIds() {}
 
-    /** Also in brackets, and after a prefix that was put before whatever the column held, as in card:None. */
+    /** Also in brackets, escaped, and after a prefix that was put before whatever the column held, as in card:None. */
     static boolean isPlaceholder(String id) {
         String word = StringUtils.strip(id.substring(id.lastIndexOf(':') + 1), WRAPPING);
-        return PLACEHOLDERS.contains(word.toLowerCase(Locale.ROOT))
+        return PLACEHOLDERS.contains(word.toLowerCase(Locale.ROOT).replace("\\\\", "\\"))
                 || word.equals(NOT_A_TIME)
                 || ((id.startsWith("#") || id.startsWith("0"))
                         && ERROR_OR_ZEROS.matcher(id).matches());

@@ -8,13 +8,9 @@ import dev.windlass.components.link.LinkRows;
 public final class FileLinks {
     public static final int WIDTH = LinkRows.WIDTH + 1;
 
-    private static final int LINE = LinkRows.WIDTH;
+    static final int LINE = LinkRows.WIDTH;
 
     private FileLinks() {}
-
-    static void setLine(Rows links, int row, long line) {
-        links.set(row, LINE, line);
-    }
 
     public static long line(RowView links, int row) {
         return links.get(row, LINE);

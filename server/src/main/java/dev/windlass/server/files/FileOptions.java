@@ -30,10 +30,7 @@ public final class FileOptions {
     @Nullable
     String kind;
 
-    @Option(
-            names = "--weight",
-            paramLabel = "C",
-            description = "For a job that takes weights: their column, or 'none'.")
+    @Option(names = "--weight", paramLabel = "C", description = "The column of a job's weights, or 'none'.")
     @Nullable
     String weight;
 
@@ -56,6 +53,9 @@ public final class FileOptions {
     @Nullable
     Separator separator;
 
+    @Option(names = "--backslash-escapes", description = "Read \\\" as a quote, and \\\\ as a backslash.")
+    boolean backslashEscapes;
+
     @Option(names = "--header", negatable = true, description = "Whether the table's first row names its columns.")
     @Nullable
     Boolean header;
@@ -64,23 +64,17 @@ public final class FileOptions {
     @Nullable
     Boolean comments;
 
-    @Option(
-            names = "--time-unit",
-            paramLabel = "U",
-            description = "What a time that is a number counts: s, ms, us or ns since 1970, or excel days.")
+    @Option(names = "--time-unit", paramLabel = "U", description = "What numeric times count: s, ms, us, ns or excel.")
     @Nullable
     TimeScale timeScale;
 
-    @Option(names = "--date-order", paramLabel = "O", description = "How to read 01/02/2024: dmy or mdy.")
+    @Option(names = "--date-order", paramLabel = "O", description = "How to read 01/02/24: dmy, mdy or ymd.")
     Dates.@Nullable Order dateOrder;
 
     @Option(names = "--zone", paramLabel = "Z", description = "The zone of dates that name none. Default: UTC.")
     ZoneId zone = ZoneOffset.UTC;
 
-    @Option(
-            names = "--encoding",
-            paramLabel = "E",
-            description = "The encoding of a file with no byte order mark. Default: UTF-8.")
+    @Option(names = "--encoding", paramLabel = "E", description = "Default: that of a byte order mark, or UTF-8.")
     Charset encoding = StandardCharsets.UTF_8;
 
     boolean hasComments() {

@@ -3,6 +3,8 @@ package dev.windlass.server.files;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.Sample.Line;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,19 +19,23 @@ record Header(FileOptions options, List<String> required) {
 
     private static final int MAX_ROWS_ABOVE = 30;
 
-    /** Words above this many rows that have none are a header, and not the file's only link between two words. */
+    /** Names that stand out from this many rows are a header, and not the file's only link between such ids. */
     private static final int CONVINCING_ROWS = 20;
 
-    private static final Pattern WORDS = Pattern.compile("[\\p{L}_ ]+[0-9]?");
-    private static final Pattern SEVERAL_WORDS = Pattern.compile("\\p{L}\\S* ");
+    private static final Pattern TITLE = Pattern.compile("\\p{L}\\S* |^sep=");
+    private static final Predicate<String> WORD =
+            Pattern.compile("[\\p{L}_ ]+[0-9]?").asMatchPredicate();
+    private static final Predicate<String> NAME =
+            WORD.or(Pattern.compile("[^0-9]*").asMatchPredicate());
 
-    /** Returns how many of the first rows are one value of several words, which no reading makes a link. */
-    static int titlesIn(Sample sample) {
-        return (int) sample.rows().stream()
-                .limit(Math.min(sample.rows().size() - 1, MAX_ROWS_ABOVE))
-                .takeWhile(row ->
-                        row.width() == 1 && SEVERAL_WORDS.matcher(row.cell(0)).find())
-                .count();
+    /** Returns the last of the first rows that no reading makes a link: one value of several words, or Excel's sep=. */
+    static Optional<Line> lastTitleIn(Sample sample) {
+        return sample.rows().stream()
+                .limit(MAX_ROWS_ABOVE)
+                .takeWhile(row -> row.width() == 1
+                        && TITLE.matcher(row.cell(0)).find()
+                        && !sample.below(row).rows().isEmpty())
+                .reduce((_, later) -> later);
     }
 
     /** Returns the header's place among the sample's rows, or {@link #NONE}. */
@@ -78,39 +84,50 @@ record Header(FileOptions options, List<String> required) {
 
     private static boolean startsWithHeader(Sample sample) {
         Line first = sample.rows().getFirst();
-        Sample below = sample.from(1);
-        if (first.width() < 2
-                || below.rows().isEmpty()
-                || first.cells().stream().anyMatch(Header::isValue)) {
+        List<String> cells = first.cells();
+        Sample below = sample.below(first);
+        if (cells.size() < 2 || below.rows().isEmpty() || cells.stream().anyMatch(Header::isValue)) {
             return false;
         }
-        boolean namesAValue = IntStream.range(0, first.width())
+        boolean namesAValue = IntStream.range(0, cells.size())
                 .anyMatch(column -> Role.isAnyCalled(first.cell(column)) && below.mostly(column, Header::isValue));
-        boolean namesAccounts = Role.accountColumnsIn(first.cells()).size() >= 2
-                && !recurs(first.cell(0), below)
-                && !recurs(first.cell(1), below);
-        boolean standsOut = IntStream.range(0, first.width())
-                .anyMatch(column -> isWord(first.cell(column))
-                        && !below.values(column).isEmpty()
-                        && below.values(column).stream().noneMatch(Header::isWord));
-        if (namesAValue || namesAccounts || !standsOut) {
-            return namesAValue || namesAccounts;
+        boolean standsOut =
+                IntStream.range(0, cells.size()).anyMatch(at -> standsOut(first.cell(at), below.values(at)));
+        // Ids can pair up too, as A1,A2 do.
+        boolean unlikeRows = standsOut
+                || (first.cell(0).length() > 3 && below.rows().stream().noneMatch(Header::isPair));
+        boolean namesAccounts = Role.accountColumnsIn(cells).size() >= 2 || (isPair(first) && unlikeRows);
+        boolean convincing = standsOut
+                && below.rows().size() >= CONVINCING_ROWS
+                && cells.stream().allMatch(NAME);
+        if (namesAValue
+                || ((namesAccounts || convincing) && !recurs(first.cell(0), below) && !recurs(first.cell(1), below))) {
+            return true;
         }
-        boolean allWords = first.cells().stream().allMatch(Header::isWord);
-        if (!allWords || below.rows().size() < CONVINCING_ROWS) {
+        if (standsOut) {
             throw new CommandFailure(first.describe() + " could be a header or a link. Add --header or --no-header");
         }
-        return true;
+        return false;
     }
 
-    private static boolean isWord(String cell) {
-        return WORDS.matcher(cell).matches() && !DoubtfulIds.isPlaceholder(cell);
+    private static boolean isPair(Line row) {
+        return Role.areOneKind(row.cell(0), row.cell(1)) && !row.cell(0).equals(row.cell(1));
     }
 
-    /** Tells whether later ids are like this one, as user7 is like user1, so that it is not a column's name. */
+    /** Tells whether a cell is more like a name than any value below it: a word, free of digits, or just no number. */
+    private static boolean standsOut(String cell, List<String> values) {
+        Predicate<String> likeAName = WORD.test(cell) ? WORD : NAME.test(cell) ? NAME : value -> !isValue(value);
+        return !DoubtfulIds.isPlaceholder(cell)
+                && !values.isEmpty()
+                && values.stream().noneMatch(likeAName);
+    }
+
+    /** Tells whether later ids are like this one, as user7 is like user1 and x like u, so that it is no column's name. */
     private static boolean recurs(String cell, Sample below) {
         String stem = cell.replaceAll("([0-9]+|_.)$", "");
-        return Stream.concat(below.values(0).stream(), below.values(1).stream())
-                .anyMatch(id -> stem.equals(cell) ? id.equals(cell) : id.startsWith(stem));
+        String alike = cell.matches("\\p{L}") ? "\\p{L}" : Pattern.quote(stem) + (stem.equals(cell) ? "" : ".*");
+        return Stream.of(0, 1)
+                .flatMap(end -> below.values(end).stream())
+                .anyMatch(Pattern.compile(alike).asMatchPredicate());
     }
 }

@@ -1,8 +1,10 @@
 package dev.windlass.server.files;
 
 import static dev.windlass.server.files.Row.isDigit;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -27,24 +29,16 @@ final class IsoTimes {
                 millis += place * (bytes[suffix] - '0');
             }
         }
+        if (suffix < end && "Z+-".indexOf(bytes[suffix]) < 0) {
+            return NOT_ISO;
+        }
         try {
-            if (end - suffix == 1 && bytes[suffix] == 'Z') {
-                zone = ZoneOffset.UTC;
-            } else if (end - suffix == 6
-                    && (fits(bytes, suffix, end, "+00:00") || fits(bytes, suffix, end, "-00:00"))) {
-                int sign = bytes[suffix] == '-' ? -1 : 1;
-                zone = ZoneOffset.ofHoursMinutes(sign * pair(bytes, suffix + 1), sign * pair(bytes, suffix + 4));
-            } else if (suffix < end) {
-                return NOT_ISO;
+            if (suffix < end) {
+                zone = ZoneOffset.of(new String(bytes, suffix, end - suffix, US_ASCII));
             }
-            int year = 100 * pair(bytes, at) + pair(bytes, at + 2);
-            LocalDateTime time = LocalDateTime.of(
-                    year,
-                    pair(bytes, at + 5),
-                    pair(bytes, at + 8),
-                    pair(bytes, at + 11),
-                    pair(bytes, at + 14),
-                    pair(bytes, at + 17));
+            LocalDate day =
+                    LocalDate.of(100 * pair(bytes, at) + pair(bytes, at + 2), pair(bytes, at + 5), pair(bytes, at + 8));
+            LocalDateTime time = day.atTime(pair(bytes, at + 11), pair(bytes, at + 14), pair(bytes, at + 17));
             return 1_000 * time.atZone(zone).toEpochSecond() + millis;
         } catch (DateTimeException e) {
             return NOT_ISO;

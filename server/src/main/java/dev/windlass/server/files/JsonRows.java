@@ -59,12 +59,12 @@ final class JsonRows implements RowSource {
         String object = lines.next().strip();
         object = object.startsWith("\ufeff") ? object.substring(1) : object;
         if (isComment(object)) {
-            row.markComment();
+            row.isComment = true;
         } else if (!object.isEmpty()) {
             try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), object)) {
                 read(parser);
             } catch (JacksonException e) {
-                row.markFault("it is not valid JSON: " + e.getOriginalMessage().replaceAll("\\p{Cntrl}", "?"));
+                row.fault = "it is not valid JSON: " + e.getOriginalMessage().replaceAll("\\p{Cntrl}", "?");
             }
         }
         return row;
@@ -82,7 +82,7 @@ final class JsonRows implements RowSource {
 
     private void read(JsonParser parser) {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
-            row.markFault("it is not a JSON object");
+            row.fault = "it is not a JSON object";
             return;
         }
         Arrays.fill(values, 0, names.size(), "");
@@ -101,13 +101,13 @@ final class JsonRows implements RowSource {
             // Half a surrogate pair is encoded as '?', which would make two ids one.
             if (values[column].chars().anyMatch(c -> Character.isSurrogate((char) c))
                     && !UTF_8.newEncoder().canEncode(values[column])) {
-                row.markFault("a value is not valid Unicode");
+                row.fault = "a value is not valid Unicode";
             }
         }
         if (parser.nextToken() != null) {
-            row.markFault("it holds more than one JSON value");
+            row.fault = "it holds more than one JSON value";
         } else if (row.width() == 0) {
-            row.markFault("the object has no values");
+            row.fault = "the object has no values";
         }
     }
 

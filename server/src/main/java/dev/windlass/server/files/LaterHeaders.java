@@ -5,6 +5,7 @@ import dev.windlass.server.files.Sample.Line;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.Strings;
 
 /** Finds the headers that joining files leaves among the rows. One is harmless only if it is the same as the first. */
 final class LaterHeaders {
@@ -31,7 +32,9 @@ final class LaterHeaders {
      * @throws CommandFailure if it is a different one
      */
     boolean isRepeat(Row row) {
-        if ((!namesHaveDigits && row.hasDigit()) || Boolean.FALSE.equals(options.header) || !hasSign(row)) {
+        if ((!namesHaveDigits && row.hasDigit())
+                || Boolean.FALSE.equals(options.header)
+                || !Strings.CS.containsAny(row.joined().toLowerCase(Locale.ROOT), signs)) {
             return false;
         }
         List<String> cells = row.texts();
@@ -41,18 +44,8 @@ final class LaterHeaders {
         if (cells.stream().filter(names::contains).distinct().count() >= 2
                 || (options.header == null && !row.hasDigit() && Role.namesBothEnds(cells))) {
             throw new CommandFailure("%s is another header, as when files are joined. Read each file on its own, or add"
-                            .formatted(new Line(row.line(), cells).describe())
+                            .formatted(new Line(row).describe())
                     + " --skip-lines %d to read from there, or --no-header if it is a link".formatted(row.line() - 1));
-        }
-        return false;
-    }
-
-    private boolean hasSign(Row row) {
-        String text = row.joined().toLowerCase(Locale.ROOT);
-        for (String sign : signs) {
-            if (text.contains(sign)) {
-                return true;
-            }
         }
         return false;
     }

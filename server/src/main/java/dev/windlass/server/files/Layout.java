@@ -4,6 +4,7 @@ import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.Sample.Line;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ record Layout(
         long headerLine,
         Sample body,
         FileOptions options) {
+    /** How Pajek, VNA, GDF, GML, DOT, DL and XML files start. */
+    private static final String GRAPH_FILE =
+            "(?i)(\\*(vertices|network|node) |nodedef>|creator \"|dl n ?=|<\\?xml).*|(strict |di)*graph( .*)? ?[\\[{]";
 
     private Layout(
             @Nullable Separator separator, List<String> names, long headerLine, Sample body, FileOptions options) {
@@ -48,10 +52,12 @@ record Layout(
                     .lines()
                     .takeWhile(line -> !line.matches("\\s*[0-9].*"))
                     .count();
-            throw new CommandFailure(
-                    "it is a Matrix Market file, whose first row is a size and no link. Add --skip-lines "
-                            + (start.firstLine() + comments)
-                            + ", and --src-prefix if its rows and columns are two kinds of id");
+            throw new CommandFailure("it is a Matrix Market file, whose first row is a size. Add --skip-lines "
+                    + (start.firstLine() + comments) + ", and --src-prefix if rows and columns are two kinds of id");
+        }
+        if (options.separator == null && first.matches(GRAPH_FILE)) {
+            throw new CommandFailure("it is a graph file, which lists vertices as well as links. Convert it, or add"
+                    + " --skip-lines N if the links are rows below line N");
         }
         return delimited(start, finder);
     }
@@ -81,16 +87,16 @@ record Layout(
                     ? sample.failure()
                     : new CommandFailure("it is empty, or has only comments. If ids start with #, add --no-comments");
         }
-        int titles = Header.titlesIn(sample);
-        Sample table = sample.from(titles);
+        Optional<Line> title = Header.lastTitleIn(sample);
+        Sample table = title.map(sample::below).orElse(sample);
         int row = finder.find(table);
         if (row == Header.NONE) {
-            long lastTitle = titles == 0 ? 0 : sample.rows().get(titles - 1).number();
+            long lastTitle = title.map(Line::number).orElse(0L);
             return new Layout(separator, namesInComment(table, separator, finder), lastTitle, table, options);
         }
         Line header = table.rows().get(row);
-        Sample body = table.from(row + 1);
-        if (body.usualWidth() > header.width()) {
+        Sample body = table.below(header);
+        if (body.usualWidth() > header.length()) {
             throw new CommandFailure("the header, %s has %d names for %d values, as when rows are numbered."
                             .formatted(header.describe(), header.width(), body.usualWidth())
                     + " Add --skip-lines %d, and give --src and --dst as numbers".formatted(header.number()));
@@ -120,13 +126,13 @@ record Layout(
      * @throws CommandFailure if the row shows that the file is not what its start seemed
      */
     boolean holdsValues(Row row) {
-        if (row.fault() != null) {
-            throw new IllegalArgumentException(row.fault());
+        if (row.fault != null) {
+            throw new IllegalArgumentException(row.fault);
         }
-        if (separator != null && row.isComment() && row.line() > headerLine && options.comments == null) {
+        if (separator != null && row.isComment && row.line() > headerLine && options.comments == null) {
             requireComment(row, separator);
         }
-        return !row.isComment()
+        return !row.isComment
                 && row.width() > 0
                 && row.line() > headerLine
                 && (separator == null || !laterHeaders.isRepeat(row));
@@ -134,6 +140,12 @@ record Layout(
 
     /** A line such as {@code #1001,#1002} may be a link between order numbers, or one that was commented out. */
     private void requireComment(Row row, Separator separator) {
+        boolean belowBareRows =
+                names.isEmpty() && row.line() > body.rows().getFirst().number();
+        if (belowBareRows && body.comments().size() < 2 && row.text(0).matches("(?i) *(edges|links)?:? *")) {
+            throw new CommandFailure("line %1$d could end a list of vertices. Add --skip-lines %1$d, or else --comments"
+                    .formatted(row.line()));
+        }
         List<String> cells = row.width() == 1 && row.text(0).matches("(?s)[\\p{L}\\p{N}].*")
                 ? separator.split("#" + row.text(0))
                 : List.of();
@@ -143,7 +155,7 @@ record Layout(
             return;
         }
         DoubtfulIds.refusePlaceholder(cells.getFirst());
-        throw new CommandFailure(new Line(row.line(), cells).describe()
+        throw new CommandFailure(new Line(row.line(), cells, cells.size()).describe()
                 + " could be a comment or a row. Add --comments or --no-comments");
     }
 

@@ -11,7 +11,7 @@ public final class LinkFile {
 
     /** What times mean to a command. In a file that has none, every link has the time 0. */
     public enum Timing {
-        /** The result is the same for any times, so those of an unknown unit or before 1970 do no harm. */
+        /** The result is the same for any times, so one that cannot be read counts as 0. */
         UNIMPORTANT,
         /** A job's result depends on the windows. */
         OPTIONAL,
@@ -36,7 +36,7 @@ public final class LinkFile {
      */
     public static SortedRows read(String file, FileOptions options, Timing timing, Duration window, Tally tally) {
         return Sections.sort(file, new Header(options, List.of()), FileLinks.WIDTH, window, tally, layout -> {
-            Columns columns = Columns.ofLinks(layout, timing, /* weighted= */ false);
+            Columns columns = new Columns(layout, timing, /* weighted= */ false);
             return new LinkReader(layout, columns, new TimeColumn(columns, layout, timing, Duration.ZERO)).toLinks();
         });
     }

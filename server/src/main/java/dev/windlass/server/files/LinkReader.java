@@ -16,28 +16,20 @@ final class LinkReader {
     private final SharedIds sharedIds;
     private final TimeColumn time;
     private final String description;
-    private final int src;
-    private final int dst;
-    private final int kind;
-    private final int weight;
-    private final int op;
+    private final Columns columns;
     private final int width;
 
     LinkReader(Layout layout, Columns columns, TimeColumn time) {
         this.time = time;
         options = layout.options();
         sharedIds = new SharedIds(columns, layout.body());
-        src = columns.of(Role.SRC);
-        dst = columns.of(Role.DST);
-        kind = columns.of(Role.KIND);
-        weight = columns.of(Role.WEIGHT);
-        op = columns.of(Role.OP);
+        this.columns = columns;
         width = columns.width();
         StringJoiner parts = new StringJoiner(", ");
-        Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT)
+        Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT, Role.TIME_OF_DAY)
                 .filter(role -> columns.of(role) != Columns.NONE)
                 .forEach(role -> parts.add(columns.describe(role)));
-        description = parts.add(time.describe()).toString();
+        description = parts.add(time.description).toString();
     }
 
     /** Writes links in the layout of {@link FileLinks}. */
@@ -51,34 +43,37 @@ final class LinkReader {
             Rows link = new Rows(FileLinks.WIDTH, 1);
             add(row, link);
             job.addTexts(out, LinkRows.time(link, 0), name -> switch (name) {
-                case "src" -> options.srcPrefix + row.text(src);
-                case "dst" -> options.dstPrefix + row.text(dst);
-                case "kind" -> row.text(kind);
-                default -> row.length(weight) == 0 ? "1" : plainWeight(row.text(weight));
+                case "src" -> options.srcPrefix + row.text(columns.of(Role.SRC));
+                case "dst" -> options.dstPrefix + row.text(columns.of(Role.DST));
+                case "kind" -> row.text(columns.of(Role.KIND));
+                default -> plainWeight(row.text(columns.of(Role.WEIGHT)));
             });
         });
     }
 
     private void add(Row row, Rows out) {
         row.requireWidth(width);
-        if (row.length(op) > 0) {
-            Deletions.refuse(row.text(op));
+        if (row.length(columns.of(Role.OP)) > 0) {
+            Deletions.refuse(row.text(columns.of(Role.OP)));
         }
+        int src = columns.of(Role.SRC);
+        int dst = columns.of(Role.DST);
         long millis = time.read(row);
         int link = out.size();
         addLink(row, src, dst, millis, out);
         checkId(row, src, LinkEnd.SRC, out);
         checkId(row, dst, LinkEnd.DST, out);
-        row.requireDecoded(kind);
+        row.requireDecoded(columns.of(Role.KIND));
         // Only now, so that a prefix cannot hide an empty id or a placeholder.
         if (!options.srcPrefix.isEmpty() || !options.dstPrefix.isEmpty()) {
             out.truncate(link);
             addLink(row, row.addPrefixed(options.srcPrefix, src), row.addPrefixed(options.dstPrefix, dst), millis, out);
         }
-        FileLinks.setLine(out, link, row.line());
+        out.set(link, FileLinks.LINE, row.line());
     }
 
     private void addLink(Row row, int from, int to, long millis, Rows out) {
+        int kind = columns.of(Role.KIND);
         LinkRows.add(
                 out,
                 row.bytes(),
@@ -100,10 +95,10 @@ final class LinkReader {
         }
     }
 
-    /** Spells 5.0 as 5, which also suits a job whose weights are whole. */
+    /** Spells 5.0 as 5, which also suits a job whose weights are whole. A missing weight is 1. */
     private static String plainWeight(String text) {
         try {
-            return BigDecimal.valueOf(Double.parseDouble(text))
+            return BigDecimal.valueOf(text.isEmpty() ? 1 : Double.parseDouble(text))
                     .stripTrailingZeros()
                     .toPlainString();
         } catch (NumberFormatException e) {

@@ -5,19 +5,17 @@ import static dev.windlass.server.files.Row.isDigit;
 import dev.windlass.server.text.Excerpts;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.Instant;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.regex.Pattern;
 
 /** Reads times that are numbers, all on one scale. The arithmetic is exact, so no link slips into the next window. */
 final class NumericTimes {
     static final int EXCEL_1970_DAYS = 25_569;
 
-    private static final Pattern GROUPED = Pattern.compile("[1-9][0-9]{0,2},[0-9]{3}");
-    private static final Pattern ROUNDED = Pattern.compile("[0-9][.,][0-9]{0,5}E\\+[0-9]+");
-    private static final long EXCEL_1970_MILLIS = EXCEL_1970_DAYS * 86_400_000L;
+    private static final Pattern FORMATTED = Pattern.compile("[1-9][0-9]{0,2},[0-9]{3}|[0-9][.,][0-9]{0,5}E\\+[0-9]+");
+    private static final LocalDateTime EXCEL_START = LocalDateTime.of(1899, 12, 30, 0, 0);
     private static final int MAX_SAFE_DIGITS = 15;
     private static final int MAX_CHARS = 40;
 
@@ -59,32 +57,24 @@ final class NumericTimes {
 
     /** Returns the time of any {@linkplain Sample#isNumber number}, or throws a message for the user. */
     long parse(String number) {
-        if (GROUPED.matcher(number).matches()) {
-            throw refusal(number, "could have a decimal comma or a thousands comma. Write it with a point or without");
-        }
-        if (ROUNDED.matcher(number).matches()) {
-            throw refusal(number, "was rounded by a spreadsheet. Export the column with all its digits");
+        if (FORMATTED.matcher(number).matches()) {
+            throw refusal(number, "may have been grouped or rounded by a spreadsheet. Export it as plain digits");
         }
         if (isOutOfScale(TimeScale.magnitude(number))) {
-            throw refusal(
-                    number,
-                    "is not in %s as the file's first times are. If it is, add %s"
-                            .formatted(scale.words(), scale.option()));
+            throw refusal(number, "is not in " + scale.words + " as the file's first times are. See --time-unit");
+        }
+        if (number.length() > MAX_CHARS) {
+            throw refusal(number, "has over " + MAX_CHARS + " characters");
         }
         try {
-            if (number.length() > MAX_CHARS) {
-                throw refusal(number, "has over " + MAX_CHARS + " characters");
-            }
-            BigDecimal millis = new BigDecimal(number.replace(',', '.')).multiply(scale.millis());
+            BigDecimal millis = new BigDecimal(number.replace(',', '.')).multiply(scale.millis);
             if (scale != TimeScale.EXCEL) {
                 return millis.setScale(0, RoundingMode.FLOOR).longValueExact();
             }
             // A fraction of a day is not exact, so noon could be written as a moment before it.
-            long local = millis.setScale(0, RoundingMode.HALF_UP).longValueExact() - EXCEL_1970_MILLIS;
-            return LocalDateTime.ofInstant(Instant.ofEpochMilli(local), ZoneOffset.UTC)
-                    .atZone(zone)
-                    .toInstant()
-                    .toEpochMilli();
+            Duration elapsed =
+                    Duration.ofMillis(millis.setScale(0, RoundingMode.HALF_UP).longValueExact());
+            return EXCEL_START.plus(elapsed).atZone(zone).toInstant().toEpochMilli();
         } catch (ArithmeticException e) {
             throw refusal(number, "is out of range");
         }

@@ -1,11 +1,9 @@
 package dev.windlass.server.files;
 
 import dev.windlass.api.Rows;
-import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.LinkFile.Timing;
 import dev.windlass.server.jobs.InputColumns;
 import dev.windlass.server.links.Deletions;
-import dev.windlass.server.text.Excerpts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +56,7 @@ public record RecordFile(
 
     private Section.Reader linkReader(Layout layout) {
         Timing timing = window != null || readsTimes() ? Timing.EXPECTED : Timing.OPTIONAL;
-        Columns columns = Columns.ofLinks(layout, timing, input.names().contains("weight"));
+        Columns columns = new Columns(layout, timing, input.names().contains("weight"));
         return new LinkReader(layout, columns, timesIn(columns, layout)).toRecordsOf(input);
     }
 
@@ -74,18 +72,16 @@ public record RecordFile(
     private Section.Reader tableReader(Layout layout) {
         List<String> header = layout.names();
         List<String> needed = ownColumns();
+        Columns columns = Columns.ofTime(layout);
         if (!header.containsAll(needed)) {
-            List<String> found =
-                    header.isEmpty() ? layout.body().rows().getFirst().cells() : header;
-            throw new CommandFailure("the job needs a header with the columns " + needed + ". Found: "
-                    + found.stream().limit(30).map(Excerpts::quote).toList());
+            throw columns.failure("the job needs a header with the columns " + needed);
         }
         // A job that has such a column decides for itself what it means.
         List<Integer> operations = Role.OP.columnsIn(header).stream()
                 .filter(op -> !needed.contains(header.get(op)))
                 .toList();
-        TimeColumn time = timesIn(Columns.ofTime(layout), layout);
-        return new Section.Reader(time.describe(), (row, out) -> {
+        TimeColumn time = timesIn(columns, layout);
+        return new Section.Reader(time.description, (row, out) -> {
             row.requireWidth(header.size());
             needed.forEach(name -> row.requireDecoded(header.indexOf(name)));
             operations.forEach(op -> Deletions.refuse(row.text(op)));

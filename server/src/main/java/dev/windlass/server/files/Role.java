@@ -14,6 +14,8 @@ enum Role {
     TIME("(event|unix|epoch|txn?|transaction|created|creation)?(time|timestamp|ts|datetime|date|epoch|unixtime)"
             + "(utc|s|secs?|seconds|ms|millis|milliseconds|us|micros|ns|nanos)?"
             + "|t|when|created|(created|occurred|sent|seen)(at|on)"),
+    /** What goes with a date in another column. It has the same names as a time, so it is known by its values. */
+    TIME_OF_DAY("(?!)"),
     KIND("(link|edge)?(kind|type)|relation|relationship"),
     WEIGHT("weight|w|cost|distance|length"),
     /** What a row of a feed of changes does. */
@@ -25,8 +27,13 @@ enum Role {
     private static final String NOUN = "(account|acct|user|customer|client|node|vertex|entity|party|address|addr)";
 
     /** A name that says that a column holds accounts, but not which end of the link they are. */
-    private static final Pattern ACCOUNT = Pattern.compile("(" + NOUN
-            + "|device|card|merchant|person|email|phone|ip|left|right)(id|name|number|no)?[12ab]?(id)?|id[12ab]");
+    private static final Pattern ACCOUNT = Pattern.compile("id[12ab]|u|v|(start|end)id.*|(" + NOUN
+            + "|device|card|merchant|person|email|phone|ip|left|right)(id|name|number|no)?[12ab]?(id)?");
+
+    /** Two names, with a space between them, that differ only in a mark of their side. */
+    private static final Pattern PAIR = Pattern.compile("(.{0,40})[abilux](id|) \\1[bcjrvy]\\2"
+            + "|(.{0,40})([012]|left|src|source|from|startid)(.{0,40}) \\3([123]|right|dst|dest|destination|target|to"
+            + "|endid)\\5");
 
     private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
 
@@ -37,7 +44,7 @@ enum Role {
     }
 
     String word() {
-        return name().toLowerCase(Locale.ROOT);
+        return name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 
     boolean isCalled(String name) {
@@ -58,12 +65,10 @@ enum Role {
         return cells.stream().anyMatch(SRC::isCalled) && cells.stream().anyMatch(DST::isCalled);
     }
 
-    /** Tells whether two names are those of a link's ends, or differ only as user1 and user2 or src_ip and dst_ip do. */
+    /** Tells whether two names are those of a link's ends, or differ only as user1 and user2 or id_l and id_r do. */
     static boolean areOneKind(String src, String dst) {
-        return namesBothEnds(List.of(src, dst))
-                || plain(src)
-                        .replaceAll("src|source|from|[1a](?=(id)?$)", "")
-                        .equals(plain(dst).replaceAll("dst|destination|dest|target|^to|to$|[2b](?=(id)?$)", ""));
+        Stream<String> eitherWay = Stream.of(plain(src) + " " + plain(dst), plain(dst) + " " + plain(src));
+        return src.equals(dst) || namesBothEnds(List.of(src, dst)) || eitherWay.anyMatch(PAIR.asMatchPredicate());
     }
 
     static List<Integer> columnsNamed(String name, List<String> header) {

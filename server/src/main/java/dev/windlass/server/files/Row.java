@@ -13,9 +13,14 @@ final class Row {
     static final int MAX_CELLS = 16_384;
     static final int MAX_CHARS = 1 << 20;
 
+    /** Whether the line is a comment. Its one cell is then the text after the mark. */
+    boolean isComment;
+
+    /** Why the line could not be split into cells, if it could not. */
+    @Nullable
+    String fault;
+
     private long line;
-    private boolean comment;
-    private @Nullable String fault;
     private byte[] bytes = new byte[256];
     private int[] starts = new int[16];
     private int cells;
@@ -23,7 +28,7 @@ final class Row {
 
     void begin(long lineNumber) {
         line = lineNumber;
-        comment = false;
+        isComment = false;
         fault = null;
         cells = 0;
         width = 0;
@@ -105,27 +110,8 @@ final class Row {
         return b >= '0' && b <= '9';
     }
 
-    void markComment() {
-        comment = true;
-    }
-
-    void markFault(String reason) {
-        fault = reason;
-    }
-
     long line() {
         return line;
-    }
-
-    /** Tells whether the line is a comment. Its one cell is then the text after the mark. */
-    boolean isComment() {
-        return comment;
-    }
-
-    /** Returns why the line could not be split into cells, if it could not. */
-    @Nullable
-    String fault() {
-        return fault;
     }
 
     int cells() {

@@ -1,14 +1,14 @@
 package dev.windlass.server.files;
 
-import static java.util.stream.Collectors.counting;
+import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -26,8 +26,12 @@ record Sample(
     private static final int MAX_ROWS = 2_000;
     private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]{1,2})?");
 
-    /** A row, with its line number. */
-    record Line(long number, List<String> cells) {
+    /** A row's cells up to the last that holds a value, and its length with the empty ones after that. */
+    record Line(long number, List<String> cells, int length) {
+        Line(Row row) {
+            this(row.line(), row.texts(), row.cells());
+        }
+
         int width() {
             return cells.size();
         }
@@ -50,10 +54,10 @@ record Sample(
         List<String> comments = new ArrayList<>();
         try {
             for (Row row = source.next(); row != null && rows.size() < MAX_ROWS; row = source.next()) {
-                if (row.isComment() && rows.isEmpty()) {
+                if (row.isComment && rows.isEmpty()) {
                     comments.add(String.join(" ", row.texts()));
-                } else if (!row.isComment() && row.width() > 0) {
-                    rows.add(new Line(row.line(), row.texts()));
+                } else if (!row.isComment && row.width() > 0) {
+                    rows.add(new Line(row));
                 }
             }
         } catch (CommandFailure brokenQuote) {
@@ -67,16 +71,22 @@ record Sample(
         return NUMBER.matcher(value).matches();
     }
 
-    Sample from(int row) {
-        return new Sample(rows.subList(row, rows.size()), comments, failure);
+    /** Returns the rows below one, without its copies from files that were joined. */
+    Sample below(Line top) {
+        Predicate<Line> kept = row -> row.number > top.number && !row.cells.equals(top.cells);
+        return new Sample(rows.stream().filter(kept).toList(), comments, failure);
     }
 
-    /** Returns the commonest width of a row, and the greater of two that are equally common. */
+    /** Returns the most values in a row of the commonest length, and of the greater length if two are equally common. */
     int usualWidth() {
-        return rows.stream().collect(groupingBy(Line::width, counting())).entrySet().stream()
-                .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
-                .map(Map.Entry::getKey)
+        return rows.stream().collect(groupingBy(Line::length)).values().stream()
+                .max(comparingInt(List<Line>::size).thenComparingInt(alike -> alike.getFirst().length))
+                .map(alike -> Collections.max(alike, comparingInt(Line::width)).width())
                 .orElse(0);
+    }
+
+    boolean commentsMention(String words) {
+        return String.join(" ", comments).matches("(?is).*\\b(" + words + ")\\b.*");
     }
 
     /** Returns a column's values, other than the empty ones and placeholders. */

@@ -33,20 +33,17 @@ final class Sections implements AutoCloseable {
     private record Pending(CompletableFuture<Lines> lines, CompletableFuture<Section> section) {}
 
     private final TextInput input;
-    private final Layout layout;
-    private final int width;
-    private final Section.Reader reader;
+    private final Function<Lines, Section> parser;
     private final ThreadFactory threads = Thread.ofPlatform().daemon().factory();
     private final ExecutorService decoder = Executors.newSingleThreadExecutor(threads);
     private final ExecutorService parsers = Executors.newFixedThreadPool(THREADS, threads);
     private final Queue<Pending> pending = new ArrayDeque<>();
     private Section.@Nullable Unfinished unfinished;
 
-    private Sections(TextInput input, Layout layout, int width, Section.Reader reader) {
-        this.width = width;
+    private Sections(TextInput input, Lines start, Function<Lines, Section> parser) {
         this.input = input;
-        this.layout = layout;
-        this.reader = reader;
+        this.parser = parser;
+        parse(CompletableFuture.completedFuture(start));
     }
 
     /**
@@ -67,10 +64,11 @@ final class Sections implements AutoCloseable {
         String name = file.equals(TextInput.STANDARD_INPUT) ? "standard input" : file;
         SortedRows sorted = new SortedRows(width, window.toMillis(), SortedRows.RUN_BYTES);
         try (TextInput input = new TextInput(file, header.options())) {
-            Layout layout = Layout.detect(input.start(), header);
+            Lines start = input.start();
+            Layout layout = Layout.detect(start, header);
             Section.Reader reader = readerOf.apply(layout);
             tally.say("Reading " + name + ": " + layout.describe() + ", " + reader.description());
-            try (Sections sections = new Sections(input, layout, width, reader)) {
+            try (Sections sections = new Sections(input, start, lines -> new Section(lines, layout, width, reader))) {
                 sections.copy(sorted, tally);
             }
             return sorted;
@@ -84,7 +82,8 @@ final class Sections implements AutoCloseable {
     private void copy(SortedRows sorted, Tally tally) {
         for (Section section = next(); section != null; section = next()) {
             sorted.add(section.records);
-            tally.count(section.records.size() + section.refusals.size() + section.skipped, section.skipped);
+            long rows = section.records.size() + section.refusals.size() + section.skipped;
+            tally.count(rows, section.skipped, input.shareRead());
             for (Section.Refusal refusal : section.refusals) {
                 tally.refuse(refusal.line(), Tally.INVALID, refusal.detail());
                 if (tally.refused() == HOPELESS_ROWS && sorted.size() == 0) {
@@ -92,15 +91,13 @@ final class Sections implements AutoCloseable {
                     throw new CommandFailure("none of its first rows is valid. See --src, --dst, --time, --separator");
                 }
             }
-            tally.progress(() -> "Read " + tally.rows() + " rows" + input.shareRead());
         }
     }
 
     /** Returns the next section, or null at the end of the file. */
     private @Nullable Section next() {
         while (pending.size() < AHEAD) {
-            CompletableFuture<Lines> lines = CompletableFuture.supplyAsync(input::nextLines, decoder);
-            pending.add(new Pending(lines, lines.thenApplyAsync(this::read, parsers)));
+            parse(CompletableFuture.supplyAsync(input::nextLines, decoder));
         }
         Pending next = pending.remove();
         Lines lines = Futures.resultOf(next.lines());
@@ -113,13 +110,13 @@ final class Sections implements AutoCloseable {
         }
         Section section = open == null
                 ? Futures.resultOf(next.section())
-                : read(open.lines().followedBy(lines));
+                : parser.apply(open.lines().followedBy(lines));
         unfinished = section.unfinished;
         return section;
     }
 
-    private Section read(Lines lines) {
-        return new Section(lines, layout, width, reader);
+    private void parse(CompletableFuture<Lines> lines) {
+        pending.add(new Pending(lines, lines.thenApplyAsync(parser, parsers)));
     }
 
     @Override

@@ -15,14 +15,10 @@ enum Separator {
     /** One space or many. */
     SPACE(' ');
 
-    private final char character;
+    final char character;
 
     Separator(char character) {
         this.character = character;
-    }
-
-    char character() {
-        return character;
     }
 
     String word() {
@@ -50,6 +46,9 @@ enum Separator {
     static Separator detect(Lines start, Header header) {
         List<Fit> fits = new ArrayList<>();
         for (Separator candidate : values()) {
+            if (start.text().startsWith("sep=" + candidate.character)) {
+                return candidate;
+            }
             if (start.text().indexOf(candidate.character) < 0) {
                 continue;
             }
@@ -66,9 +65,9 @@ enum Separator {
         }
         fits.sort(Fit.ORDER.reversed());
         if (fits.size() > 1 && Fit.ORDER.compare(fits.get(0), fits.get(1)) == 0) {
-            String options = fits.get(0).separator.word() + " or --separator "
-                    + fits.get(1).separator.word();
-            throw new CommandFailure("its values could be separated in two ways. Add --separator " + options);
+            throw new CommandFailure("its values could be separated in two ways. Add --separator %s or --separator %s"
+                    .formatted(
+                            fits.get(0).separator.word(), fits.get(1).separator.word()));
         }
         return fits.isEmpty() ? COMMA : fits.getFirst().separator;
     }

@@ -37,13 +37,10 @@ final class SharedIds {
 
     private void stopIf(boolean overlap) {
         if (overlap) {
-            throw new CommandFailure("""
-                    %s and %s may be two kinds of id, and they overlap. If they are, keep them apart with --src-prefix \
-                    and --dst-prefix, as in --src-prefix user:. If they are one kind, add --src %d --dst %d""".formatted(
-                            columns.describe(Role.SRC),
-                            columns.describe(Role.DST),
-                            columns.of(Role.SRC) + 1,
-                            columns.of(Role.DST) + 1));
+            String both = columns.describe(Role.SRC) + " and " + columns.describe(Role.DST);
+            throw new CommandFailure(both + " may be two kinds of id, and they overlap. If they are, keep them apart"
+                    + " with --src-prefix and --dst-prefix, as in --src-prefix user:. If they are one kind, add"
+                    + " --src %d --dst %d".formatted(columns.of(Role.SRC) + 1, columns.of(Role.DST) + 1));
         }
     }
 }

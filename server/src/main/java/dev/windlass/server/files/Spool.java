@@ -21,7 +21,6 @@ final class Spool implements AutoCloseable {
     private final Path directory =
             Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
     private @Nullable FileChannel file;
-    private ByteBuffer buffer = ByteBuffer.allocate(0);
     private long endBytes;
 
     /** Writes a block, and returns what reads it back. */
@@ -34,7 +33,8 @@ final class Spool implements AutoCloseable {
             FileChannel channel = file;
             long position = endBytes;
             int length = Math.toIntExact(block.encodedBytes());
-            block.writeTo(emptyBuffer(length));
+            ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.nativeOrder());
+            block.writeTo(buffer);
             for (buffer.flip(); buffer.hasRemaining(); ) {
                 endBytes += channel.write(buffer, endBytes);
             }
@@ -46,18 +46,12 @@ final class Spool implements AutoCloseable {
 
     private Rows read(FileChannel channel, long position, int length) {
         try {
-            IOUtils.readFully(channel.position(position), emptyBuffer(length));
+            ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.nativeOrder());
+            IOUtils.readFully(channel.position(position), buffer);
             return Rows.readFrom(buffer.flip());
         } catch (IOException e) {
             throw failure(e);
         }
-    }
-
-    private ByteBuffer emptyBuffer(int length) {
-        if (buffer.capacity() < length) {
-            buffer = ByteBuffer.allocateDirect(2 * length).order(ByteOrder.nativeOrder());
-        }
-        return buffer.clear().limit(length);
     }
 
     private CommandFailure failure(IOException cause) {
@@ -67,12 +61,7 @@ final class Spool implements AutoCloseable {
 
     @Override
     public void close() {
-        try {
-            if (file != null) {
-                file.close();
-            }
-        } catch (IOException e) {
-            throw failure(e);
-        }
+        // Nothing more is read from it, so a failure loses nothing.
+        IOUtils.closeQuietly(file);
     }
 }

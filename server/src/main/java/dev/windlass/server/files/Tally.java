@@ -33,9 +33,10 @@ public final class Tally {
         this.out = out;
     }
 
-    void count(long moreRows, long skippedAmongThem) {
+    void count(long moreRows, long skippedAmongThem, String shareRead) {
         rows += moreRows;
         skipped += skippedAmongThem;
+        progress(() -> "Read " + rows + " rows" + shareRead);
     }
 
     public void accept(long links) {
@@ -73,10 +74,6 @@ public final class Tally {
             lastProgressNanos = System.nanoTime();
             say(message.get());
         }
-    }
-
-    long rows() {
-        return rows;
     }
 
     public long accepted() {

@@ -16,7 +16,7 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.XmlStreamReader;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * A file or standard input as text, unpacked if it is gzip. It is read once, so a pipe will do.
@@ -29,17 +29,20 @@ final class TextInput implements Closeable {
     static final String STANDARD_INPUT = "-";
     private static final int BUFFER_BYTES = 1 << 16;
     private static final int MAX_LINE_CHARS = 1 << 24;
+    private static final String[] ESCAPED = {"\\\\", "\\\""};
+    private static final String[] AS_IN_RFC_4180 = {"\\", "\"\""};
 
     private final InputStream raw;
     private final BoundedInputStream counted;
     private final long sizeBytes;
     private final boolean gzip;
+    private final boolean escapes;
     private final BufferedReader reader;
     private final char[] section = new char[SECTION_CHARS];
     private long nextLine = 1;
-    private @Nullable Lines peeked;
 
     TextInput(String file, FileOptions options) throws IOException {
+        escapes = options.backslashEscapes;
         raw = file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file);
         sizeBytes = file.equals(STANDARD_INPUT) ? 0 : Files.size(Path.of(file));
         counted = BoundedInputStream.builder().setInputStream(raw).get();
@@ -68,10 +71,9 @@ final class TextInput implements Closeable {
         }
     }
 
-    /** Returns the first whole lines, without consuming them. */
+    /** Consumes the first lines, which must look like text. */
     Lines start() {
         Lines start = nextLines();
-        peeked = start;
         if (start.text().chars().limit(100).filter(c -> c == 0).count() > 3) {
             throw new CommandFailure("this is not text. Save a spreadsheet as CSV, unpack an archive,"
                     + " or add --encoding UTF-16LE if that is what it is");
@@ -81,14 +83,11 @@ final class TextInput implements Closeable {
 
     /** Consumes about {@link #SECTION_CHARS} of whole lines. At the end of the file there are none. */
     Lines nextLines() {
-        Lines lines = peeked;
-        peeked = null;
         try {
-            if (lines == null) {
-                String start = new String(section, 0, IOUtils.read(reader, section));
-                lines = new Lines(nextLine, start.length() < SECTION_CHARS ? start : start + restOfLine(start));
-                nextLine = lines.nextLine();
-            }
+            String start = new String(section, 0, IOUtils.read(reader, section));
+            String text = start.length() < SECTION_CHARS ? start : start + restOfLine(start);
+            Lines lines = new Lines(nextLine, escapes ? StringUtils.replaceEach(text, ESCAPED, AS_IN_RFC_4180) : text);
+            nextLine = lines.nextLine();
             return lines;
         } catch (IOException e) {
             throw failure(e);

@@ -12,14 +12,18 @@ import java.util.Optional;
 
 /** Reads the times of one column, as numbers or as dates. */
 final class TimeColumn {
+    final String description;
+
     private final int column;
+    private final int timeOfDay;
     private final boolean important;
+    private final boolean ignored;
+    private final boolean mayBeEmpty;
     private final NumericTimes numbers;
     private final Dates dates;
     private final ZoneId zone;
     private final boolean numbersAreDates;
     private final boolean unitIsKnown;
-    private final String description;
 
     /** A smaller number gives the same result in every unit, so it needs none. */
     private final double harmlessBelow;
@@ -29,26 +33,33 @@ final class TimeColumn {
         harmlessBelow = Math.clamp(sameUntil.toMillis() / 1000.0, Double.MIN_VALUE, NumericTimes.EXCEL_1970_DAYS);
         FileOptions options = layout.options();
         column = columns.of(Role.TIME);
+        timeOfDay = columns.of(Role.TIME_OF_DAY);
         important = timing != Timing.UNIMPORTANT;
         List<String> values = layout.body().values(column);
+        mayBeEmpty = values.isEmpty() && timing != Timing.REQUIRED;
         Optional<TimeScale> stated =
                 Optional.ofNullable(options.timeScale).or(() -> TimeScale.ofName(columns.nameOf(Role.TIME)));
         List<String> sampled = values.stream().filter(Sample::isNumber).toList();
-        Optional<TimeScale> sized = stated.isPresent() ? Optional.empty() : TimeScale.ofSizes(sampled);
-        boolean ownForm = columns.haveOwnNames() && TimeScale.areSmallAndWhole(sampled);
-        Optional<TimeScale> scale =
-                stated.or(() -> sized).or(() -> ownForm ? Optional.of(TimeScale.MS) : Optional.empty());
+        boolean exported =
+                columns.nameOf(Role.KIND).equals("kind") && sampled.stream().allMatch(TimeScale::couldBeExported);
+        boolean own = columns.haveOwnNames() && (exported || TimeScale.areSmallAndWhole(sampled));
+        Optional<TimeScale> scale = stated.or(() -> own ? Optional.of(TimeScale.MS) : TimeScale.ofSizes(sampled));
+        // Only a replay that counts from 0 has times of any size. Elsewhere, one of another size is a mistake.
+        boolean replay = own && sampled.stream().anyMatch(time -> !TimeScale.MS.isRecent(TimeScale.magnitude(time)));
         unitIsKnown = scale.isPresent();
         numbersAreDates =
                 stated.isEmpty() && !values.isEmpty() && values.stream().allMatch(Dates::looksLikeDigitsOfDate);
-        numbers = new NumericTimes(scale.orElse(TimeScale.MS), sized.isPresent(), options.zone);
+        numbers =
+                new NumericTimes(scale.orElse(TimeScale.MS), stated.isEmpty() && unitIsKnown && !replay, options.zone);
         dates = new Dates(values, options);
         zone = options.zone;
-        String form = !numbersAreDates && layout.body().mostly(column, Sample::isNumber)
-                ? scale.map(TimeScale::words).orElse("numbers of no known unit")
-                : "dates, %s unless they say otherwise"
-                        .formatted(options.zone.equals(ZoneOffset.UTC) ? "UTC" : options.zone);
-        description = column == Columns.NONE ? "no time" : columns.describe(Role.TIME) + " as " + form;
+        boolean numeric = !numbersAreDates && layout.body().mostly(column, Sample::isNumber);
+        String asDates = "dates, %s unless they say otherwise".formatted(zone.equals(ZoneOffset.UTC) ? "UTC" : zone);
+        String form = numeric ? scale.map(unit -> unit.words).orElse("numbers of no known unit") : asDates;
+        // Failing at every row would cost many times more than reading it.
+        ignored = column == Columns.NONE
+                || (!important && !numeric && !layout.body().mostly(column, dates::canParse));
+        description = ignored ? "no time" : columns.describe(Role.TIME) + " as " + form;
     }
 
     /**
@@ -58,11 +69,19 @@ final class TimeColumn {
      * @throws CommandFailure if the time matters, and its unit is not known
      */
     long read(Row row) {
-        long millis = column == Columns.NONE ? 0 : parse(row);
-        if (millis < 0 && important) {
-            throw Times.before1970(row.text(column));
+        try {
+            long millis = ignored || (mayBeEmpty && row.length(column) == 0) ? 0 : parse(row);
+            if (millis < 0) {
+                throw Times.before1970(row.text(column));
+            }
+            return millis;
+        } catch (IllegalArgumentException | CommandFailure e) {
+            // A row that ends before the time's cell is a title, or was cut short.
+            if (important || row.cells() <= column) {
+                throw e;
+            }
+            return 0;
         }
-        return millis;
     }
 
     private long parse(Row row) {
@@ -80,6 +99,9 @@ final class TimeColumn {
         if (text.isEmpty()) {
             throw new IllegalArgumentException("the time is missing");
         }
+        if (timeOfDay != Columns.NONE && !text.contains(":")) {
+            text += " " + row.text(timeOfDay);
+        }
         return !numbersAreDates && Sample.isNumber(text)
                 ? ifUnitIsKnown(numbers.parse(text), row)
                 : Times.parseWithinJdkLimits(text, dates::parse);
@@ -92,9 +114,5 @@ final class TimeColumn {
                     + " Add --time-unit s, --time-unit ms or --time-unit excel, or --time none if it is no time");
         }
         return unitIsKnown ? millis : 0;
-    }
-
-    String describe() {
-        return description;
     }
 }

@@ -1,8 +1,8 @@
 package dev.windlass.server.files;
 
+import dev.windlass.server.text.Times;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -20,8 +20,8 @@ enum TimeScale {
 
     private static final double LAST_MILLIS = 4_102_444_800_000.0;
 
-    private final String words;
-    private final BigDecimal millis;
+    final String words;
+    final BigDecimal millis;
     private final double roughMillis;
     private final String columnNames;
 
@@ -30,18 +30,6 @@ enum TimeScale {
         this.millis = new BigDecimal(millis);
         roughMillis = Double.parseDouble(millis);
         columnNames = "(?i)(.*([^a-z]|time|stamp|epoch|unix)|ts)?(" + words + "|" + abbreviations + ")\\W*";
-    }
-
-    String words() {
-        return words;
-    }
-
-    BigDecimal millis() {
-        return millis;
-    }
-
-    String option() {
-        return "--time-unit " + name().toLowerCase(Locale.ROOT);
     }
 
     /** Returns the scale that a column's name gives, as time_ms does. */
@@ -72,11 +60,17 @@ enum TimeScale {
         return 2 * small > numbers.size() && numbers.stream().allMatch(number -> number.matches("-?[0-9]+"));
     }
 
+    /** Tells whether an export could hold a number: it pads milliseconds that look like another unit's time. */
+    static boolean couldBeExported(String number) {
+        boolean otherUnit = looksLikeUnixTime(number) && !MS.isRecent(magnitude(number));
+        return number.matches("[0-9]+") && (!otherUnit || Times.isPadded(number));
+    }
+
     static boolean looksLikeUnixTime(String value) {
         return Sample.isNumber(value) && Stream.of(S, MS, US, NS).anyMatch(scale -> scale.isRecent(magnitude(value)));
     }
 
-    private boolean isRecent(double magnitude) {
+    boolean isRecent(double magnitude) {
         return magnitude * roughMillis >= FIRST_MILLIS && magnitude * roughMillis < LAST_MILLIS;
     }
 

@@ -6,6 +6,7 @@ import dev.windlass.client.Window;
 import dev.windlass.client.WindowReader;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
+import dev.windlass.server.text.Times;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -134,7 +135,14 @@ public final class ReadCommands {
             row("window", "label", "size", "src", "dst", "time", "kind");
             for (WindowReader.Arrival merge : history.merges()) {
                 Link link = merge.link();
-                row(merge.window(), merge.label(), merge.size(), link.src(), link.dst(), link.time(), link.kind());
+                row(
+                        merge.window(),
+                        merge.label(),
+                        merge.size(),
+                        link.src(),
+                        link.dst(),
+                        Times.spell(link.time()),
+                        link.kind());
             }
         }
     }
@@ -190,7 +198,7 @@ public final class ReadCommands {
             }
             warnUnlessEarliest(path.earliest());
             row("src", "dst", "time", "kind");
-            links.forEach(link -> row(link.src(), link.dst(), link.time(), link.kind()));
+            links.forEach(link -> row(link.src(), link.dst(), Times.spell(link.time()), link.kind()));
         }
     }
 

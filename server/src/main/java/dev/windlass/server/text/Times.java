@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 
 /** Times written as milliseconds since 1970, or in RFC 3339. */
 public final class Times {
@@ -18,7 +19,28 @@ public final class Times {
     private static final Pattern PAST_NANOSECONDS = Pattern.compile("(?<=:[0-9]{2}\\.[0-9]{9})[0-9]+");
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
+    /** Milliseconds from 2001 to 2286 have this many digits. */
+    private static final int PADDED_DIGITS = 13;
+
     private Times() {}
+
+    /**
+     * Tells whether a file's reader would take these milliseconds for something else: a date such as 20240131, or seconds
+     * between 1980 and 2100. Only a replay whose times count from 0 has them.
+     */
+    public static boolean needsPadding(long millis) {
+        return (millis >= 19_000_101 && millis <= 20_991_231) || (millis >= 315_532_800 && millis < 4_102_444_800L);
+    }
+
+    /** Spells milliseconds for an export, with leading zeros where only those tell the unit. */
+    public static String spell(long millis) {
+        return StringUtils.leftPad(Long.toString(millis), needsPadding(millis) ? PADDED_DIGITS : 0, '0');
+    }
+
+    /** Tells whether a number has the leading zeros that {@link #spell} gives it. */
+    public static boolean isPadded(String number) {
+        return number.length() == PADDED_DIGITS && number.startsWith("000");
+    }
 
     /** Does what {@link #parseMillis(String)} does for UTF-8, and makes no object for plain digits. */
     public static long parseMillis(byte[] utf8, int offset, int length) {

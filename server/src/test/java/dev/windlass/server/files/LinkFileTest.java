@@ -52,6 +52,26 @@ class LinkFileTest {
                 argumentSet("a title", "Links of May, 2024\nExported,2024-06-01\n\n" + CLEAN),
                 argumentSet("a title and no header", "My links\n" + ROWS),
                 argumentSet("Excel's separator line", "sep=;\n" + CLEAN.replace(',', ';')),
+                argumentSet(
+                        "that line and no header",
+                        "sep=;\n" + ROWS.replace(',', ';').replace("\n", ",0\n")),
+                argumentSet("psql's table", """
+                          src   | dst |    time
+                        --------+-----+------------
+                         1      | 2   | 1700000000
+                         card#1 | 007 | 1700000060
+                         3      | 1   | 1700000120
+                        (3 rows)
+                        """),
+                argumentSet(
+                        "an empty last cell", ROWS.replaceFirst("\n", ",9\n").replaceAll("(?m)0$", "0,")),
+                argumentSet("an empty last name", "src,dst,time,\n" + ROWS.replace("\n", ",memo\n")),
+                argumentSet("the time of day in its own column", """
+                        Time,Date,From,To
+                        22:13:20,2023-11-14,1,2
+                        10:14:20 PM,2023-11-14,card#1,007
+                        22:15:20,11/14/23,3,1
+                        """),
                 argumentSet("other names", "From Account,To_Account,TimeStamp\n" + ROWS),
                 argumentSet("names of things", "account_a,account_b,seen_at\n" + ROWS),
                 argumentSet("unknown names", "foo1,foo2,time\n" + ROWS),
@@ -85,7 +105,7 @@ class LinkFileTest {
     static Stream<Arguments> stopsWithTheCause() {
         return Stream.of(
                 argumentSet("empty", "", "empty"),
-                argumentSet("one column", "1\n2\n", "'1', has 1 column"),
+                argumentSet("one column", "1\n2\n", "The first row is '1'"),
                 argumentSet("no src", "dst,time\n1,5\n", "--src and --dst"),
                 argumentSet("too many unknown names", "p,q,r,time\n1,2,3,4\n", "The columns are 'p', 'q', 'r', 'time'"),
                 argumentSet("two times", "src,dst,ts,date\n1,2,3,4\n", "'ts' or 'date'. Choose one with --time"),
@@ -101,7 +121,7 @@ class LinkFileTest {
     @ParameterizedTest
     @MethodSource
     void stopsWithTheCause(String text, String message) {
-        assertThatThrownBy(() -> Reading.of(text))
+        assertThatThrownBy(() -> Reading.forAJob(text))
                 .isInstanceOf(CommandFailure.class)
                 .hasMessageContaining(message);
     }
@@ -127,7 +147,7 @@ class LinkFileTest {
 
     @Test
     void rowsAddUpAndEachRefusalHasItsLine() throws IOException {
-        Reading reading = Reading.of("src,dst,time\n\"a\nb\",2,5\n# note\n1,,5\n1,,6\n1,234,5,6\n1,2,soon\n"
+        Reading reading = Reading.timed("src,dst,time\n\"a\nb\",2,5\n# note\n1,,5\n1,,6\n1,234,5,6\n1,2,soon\n"
                 + "x".repeat(129) + ",2,5\n\n3,4,7\n");
 
         assertThat(reading.links()).containsExactly("a\nb|2|5|", "3|4|7|");
@@ -161,7 +181,7 @@ class LinkFileTest {
             line += memoLines;
         }
 
-        Reading reading = Reading.of(text.toString(), "--time-unit", "ms");
+        Reading reading = Reading.timed(text.toString(), "--time-unit", "ms");
 
         assertThat(reading.links()).isEqualTo(links);
         assertThat(reading.told())
@@ -204,6 +224,7 @@ class LinkFileTest {
                 "#N/A",
                 "#REF!",
                 "\\N",
+                "\\\\N",
                 "undefined",
                 "<nil>",
                 "(blank)",

@@ -32,6 +32,11 @@ record Reading(List<String> links, Rows rows, String told) {
         return read(text.getBytes(UTF_8), LinkFile.Timing.REQUIRED, options);
     }
 
+    /** Reads as a job does, for which a file need have no times. */
+    static Reading forAJob(String text, String... options) throws IOException {
+        return read(text.getBytes(UTF_8), LinkFile.Timing.OPTIONAL, options);
+    }
+
     private static Reading read(byte[] bytes, LinkFile.Timing timing, String... arguments) throws IOException {
         FileOptions options = new FileOptions();
         new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs the files that release 0.2.0 misread. Each gives its right result, or stops where its case allows that. */
+/** Runs the files that earlier releases misread. Each gives its right result, or stops where its case allows that. */
 class SharedInputsTest {
     private static final Path INPUTS = Path.of("../../shared/inputs");
 
@@ -48,6 +48,9 @@ class SharedInputsTest {
             tij.txt           | --src and --dst    | --src 2 --dst 3
             mm-real.mtx       | --skip-lines 3     | --skip-lines 3
             index-numhdr.csv  | --src and --dst    | --header --src 2 --dst 3
+            backslash-quotes.csv | --backslash-escapes | --backslash-escapes
+            pajek.net         | --skip-lines N     | --skip-lines 6
+            neo4j-id-groups.csv | --src-prefix     | --src-prefix c:
             cyto.sif          | --src and --dst    | --src 1 --dst 3
             """)
     void theOptionThatTheMessageNamesSettlesIt(String file, String named, String options) {

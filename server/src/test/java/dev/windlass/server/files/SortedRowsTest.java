@@ -40,7 +40,7 @@ class SortedRowsTest {
             long time = random.nextLong(-5_000, 40_000);
             Entry entry =
                     new Entry(Math.floorDiv(time, 1_000), entries.size(), random.nextInt(4) == 0 ? "id" + time : "");
-            FileLinks.setLine(rows, rows.add(time), entry.line());
+            rows.set(rows.add(time), FileLinks.LINE, entry.line());
             rows.appendBytes(entry.text().getBytes(UTF_8), 0, entry.text().length());
             entries.add(entry);
         }

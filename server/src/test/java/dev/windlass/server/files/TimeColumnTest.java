@@ -1,8 +1,13 @@
 package dev.windlass.server.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.server.text.LinksCsv;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -10,6 +15,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +51,10 @@ class TimeColumnTest {
             01.02.2024 13:34                | 2024-02-01T13:34:00Z
             31/01/2024 13:34:56             | 2024-01-31T13:34:56Z
             1/31/2024 1:34 PM               | 2024-01-31T13:34:00Z
+            1/31/24 9:15                    | 2024-01-31T09:15:00Z
+            12/31/99                        | 1999-12-31T00:00:00Z
+            31.01.24 13:34                  | 2024-01-31T13:34:00Z
+            31-Jan-24                       | 2024-01-31T00:00:00Z
             31-JAN-2024                     | 2024-01-31T00:00:00Z
             January 31, 2024 13:34          | 2024-01-31T13:34:00Z
             """)
@@ -66,7 +76,7 @@ class TimeColumnTest {
                 "n/a"
             })
     void refusesATimeAndNamesIt(String text) throws IOException {
-        Reading reading = Reading.of("src;dst;time\n1;2;1706708096\n1;2;1706708097\n1;2;" + text);
+        Reading reading = Reading.timed("src;dst;time\n1;2;1706708096\n1;2;1706708097\n1;2;" + text);
 
         assertThat(reading.told()).contains("line 4: invalid: the time '" + text + "'", "2 accepted");
     }
@@ -83,6 +93,84 @@ class TimeColumnTest {
         assertThat(times(List.of("01/02/2024"), "--date-order", "mdy")).containsExactly(millis("2024-01-02T00:00:00Z"));
         assertThat(times(List.of("01/02/2024", "13/02/2024"))).startsWith(millis("2024-02-01T00:00:00Z"));
         assertThat(times(List.of("45322.5"), "--time-unit", "excel")).containsExactly(millis("2024-01-31T12:00:00Z"));
+    }
+
+    @Test
+    void aShortYearComesLastOnlyIfTheDatesShowIt() throws IOException {
+        assertThatThrownBy(() -> times(List.of("24/05/14", "24/05/15"))).hasMessageContaining("--date-order");
+
+        assertThat(times(List.of("24/05/14"), "--date-order", "ymd")).containsExactly(millis("2024-05-14T00:00:00Z"));
+        assertThat(times(List.of("14/05/24", "15/05/24"))).startsWith(millis("2024-05-14T00:00:00Z"));
+    }
+
+    @Test
+    void onlyATimeOfDayIsAddedToTheDate() throws IOException {
+        assertThat(Reading.timed("1,2,1970-01-02,00:01\n").links()).containsExactly("1|2|86460000|");
+        assertThat(Reading.timed("date,src,dst,duration\n1970-01-02,1,2,00:01\n")
+                        .links())
+                .containsExactly("1|2|86400000|");
+        assertThatThrownBy(() -> Reading.forAJob("src,dst,time\n1,2,09:15\n")).hasMessageContaining("--time");
+    }
+
+    /** A slash stands for a line end, and a backslash for a slash. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "src,dst,date/1,2,5\\1\\2024/2,3,5\\2\\2024",
+                "src,dst,date/1,2,Monday/2,3,Tuesday",
+                "src,dst,time/1,2,/2,3,",
+                "src,dst,time/1,2,1700000000/2,3,",
+                "src,dst,time/1,2,2024-01-01/2,3,NULL",
+                "src,dst,time/1,2,09:15/2,3,09:40",
+                "src,dst,created_at,timestamp/1,2,5,6/2,3,7,8",
+                "p1,p2,date,due/1,2,2024-01-01,2024-02-01/2,3,2024-01-01,2024-02-01"
+            })
+    void timesThatDoNotChangeTheResultStopNothing(String lines) throws IOException {
+        Reading reading = Reading.of(lines.replace('/', '\n').replace('\\', '/'));
+
+        assertThat(reading.pairs()).isEqualTo("1-2 2-3");
+    }
+
+    @Test
+    void aRowThatEndsBeforeItsTimeWasCutShort() throws IOException {
+        assertThat(Reading.of("src,dst,time\n1,2,1700000000\n2,3").told()).contains("line 3: invalid", "1 accepted");
+    }
+
+    @Test
+    void anEmptyColumnHoldsNoTimes() throws IOException {
+        String text = "Source,Target,Timestamp\n1,2,\n";
+
+        assertThat(Reading.forAJob(text).links()).containsExactly("1|2|0|");
+        assertThat(Reading.timed(text).told()).contains("line 2: invalid: the time is missing");
+    }
+
+    /** Each export spans a factor of at most 1,000, from any size of time up to the year 5000. */
+    @Test
+    void anyExportIsReadBackWithItsTimes() throws IOException {
+        Random random = new Random(1);
+        for (int export = 0; export < 200; export++) {
+            long start = export == 0 ? 20_240_131 : (long) Math.pow(10, random.nextDouble(11));
+            List<Long> times = LongStream.concat(
+                            LongStream.of(start), random.longs(export % 4, start, start * random.nextInt(2, 1_000)))
+                    .boxed()
+                    .toList();
+            Rows links = new Rows(LinkRows.WIDTH);
+            times.forEach(time -> LinkRows.add(links, 1, 2, time));
+            ByteArrayOutputStream out = new ByteArrayOutputStream();
+            LinksCsv csv = LinksCsv.ofExport(out);
+            csv.write(links);
+            csv.flush();
+
+            assertThat(Reading.timed(out.toString(UTF_8)).links())
+                    .containsExactlyInAnyOrderElementsOf(
+                            times.stream().map(time -> "1|2|" + time + "|").toList());
+        }
+    }
+
+    @Test
+    void secondsStaySecondsUnderAnExportsHeader() throws IOException {
+        assertThat(Reading.timed("src,dst,time,kind\n1,2,1700000000,card\n").links())
+                .containsExactly("1|2|1700000000000|card");
     }
 
     @Test

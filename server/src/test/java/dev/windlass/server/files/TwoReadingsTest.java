@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that can be read in two ways stops with the cause and an option, and that option settles it. */
 class TwoReadingsTest {
@@ -50,6 +51,14 @@ class TwoReadingsTest {
             src,dst/1e+05,2                    | reformatted                 | --allow-id 1e+05            | 1e+05-2
             src;dst/1,000;2                    | reformatted                 | --literal-ids               | 1,000-2
             src,dst/1,\uff12                   | reformatted                 | --literal-ids               | 1-\uff12
+            *Vertices 2/1 a/2 b/*Edges/1 2     | graph file                  | --skip-lines 4              | 1-2
+            nodedef>name/a/edgedef>n1,n2/a,b   | graph file                  | --skip-lines 3              | a-b
+            `1 a/2 b/#/1 2`                    | list of vertices            | --skip-lines 3              | 1-2
+            src,dst,n/"a\\"",b,"c\\\\"            | --backslash-escapes         | --backslash-escapes         | a"-b
+            buyer.id,seller.id/1,2             | a header or a link          | --header                    | 1-2
+            acct_2023,acct_2024/acct_2023x,2   | a header or a link          | --header                    | acct_2023x-2
+            :START_ID(A),:END_ID(B),time/1,1,0 | two kinds of id             | --src-prefix a              | a1-1
+            V1,V2,V3/20,5,6/40,6,7             | --src and --dst             | --src V2 --dst V3           | 5-6 6-7
             {"src": 1, "dst": 2.0}             | reformatted                 | --literal-ids               | 1-2.0
             """)
     void stopsUntilAnOptionSettlesIt(String lines, String cause, String options, String links) throws IOException {
@@ -71,6 +80,19 @@ class TwoReadingsTest {
             2024-01-01,5,6/2024-01-02,7,8      | 5-6 7-8
             5 6 0.5/7 8 NaN                    | 5-6 7-8
             1,2,0/2,3,60000                    | 1-2 2-3
+            u,v/1,2/2,3                        | 1-2 2-3
+            u,v/ann,bob/u,v/bob,cy             | ann-bob bob-cy
+            u,v/x,y                            | u-v x-y
+            v,u/1,2/2,3                        | 1-2 2-3
+            i,j/1,2/2,3                        | 1-2 2-3
+            A1,A2/B1,B2                        | A1-A2 B1-B2
+            name_l,name_r/ann,bob/bob,cy       | ann-bob bob-cy
+            id_x,id_y,score/1,2,7/2,3,9        | 1-2 2-3
+            protein1,protein2,n/1,2,7/2,3,9    | 1-2 2-3
+            :START_ID(A),:END_ID(A)/1,2/2,3    | 1-2 2-3
+            1 2/2 3/(2 rows)                   | 1-2 2-3
+            1,2,0.5/2,3,/3,4,                  | 1-2 2-3 3-4
+            % sym weighted/1 2 3/2 3 1/3 1 2   | 1-2 2-3 3-1
             ann,bob,card/bob,cy,wire           | ann-bob bob-cy
             """)
     void oneReadingNeedsNoOption(String lines, String links) throws IOException {
@@ -87,6 +109,14 @@ class TwoReadingsTest {
         assertThatThrownBy(() -> Reading.of(rows(row -> row + " " + pair.apply(row))))
                 .hasMessageContaining("--src");
         assertThat(Reading.of(rows(row -> pair.apply(row) + " " + random.nextInt(5)))
+                        .links())
+                .hasSize(5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"buyer.id,seller.id", "t.a (key),t.b (key)", "@who,@whom"})
+    void namesWithPunctuationAboveManyRowsAreAHeader(String header) throws IOException {
+        assertThat(Reading.of(header + "\n" + rows(row -> row + "," + (900_000 + row)))
                         .links())
                 .hasSize(5_000);
     }

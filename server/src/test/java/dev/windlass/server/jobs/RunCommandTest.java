@@ -53,7 +53,7 @@ class RunCommandTest {
     void aFirstRowThatLacksARecordsColumnsIsQuoted(String rows, String found) throws IOException {
         CommandRun run = CommandRun.of("run", "kmeans", file(rows.replace('/', '\n')), "--param", "k=2");
 
-        assertThat(run.err()).contains("needs a header with the columns [x, y]. Found: [" + found + "]");
+        assertThat(run.err()).contains("needs a header with the columns [x, y]. The first row is " + found);
     }
 
     @Test
