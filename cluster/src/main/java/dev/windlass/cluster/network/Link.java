@@ -9,11 +9,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
-import java.net.ConnectException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -133,9 +131,8 @@ final class Link {
         sockets.own(open);
     }
 
-    /** Silence and a missing route say nothing about the peer's process. */
     private void onFailed(Throwable cause) {
-        if (wasConnected && cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+        if (wasConnected && Sockets.isRefusal(cause)) {
             onCrash.run();
         }
         wasConnected = false;

@@ -18,13 +18,23 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.net.ConnectException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Owns the network's threads, and sets up every socket. It uses epoll on Linux, where TCP's time-outs can be set. */
 final class Sockets implements AutoCloseable {
     private static final boolean EPOLL = Epoll.isAvailable();
+    /** A port that closes during the handshake resets the connection. Epoll gives the error's number, in any language. */
+    private static final List<String> REFUSALS = EPOLL
+            ? List.of(
+                    "error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")",
+                    "error(" + Errors.ERRNO_ECONNRESET_NEGATIVE + ")")
+            : List.of("Connection refused", "Connection reset");
+
     private static final int CORES_PER_THREAD = 2;
     private static final int MAX_THREADS = 4;
     private static final int BACKLOG = 4_096;
@@ -46,6 +56,15 @@ final class Sockets implements AutoCloseable {
 
     /** An event loop that is told to end in the middle of a turn leaves its channels open, so they are closed first. */
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+
+    /**
+     * Tells whether a connection failed because the peer's machine turned it away. Silence and a missing route say nothing about
+     * the peer's process. Nor do errors of this machine, such as a lack of ports, which only their text tells from a refusal.
+     */
+    static boolean isRefusal(Throwable failure) {
+        return failure instanceof ConnectException
+                && REFUSALS.stream().anyMatch(String.valueOf(failure.getMessage())::contains);
+    }
 
     /** Has a channel closed with the others. */
     void own(Channel channel) {
