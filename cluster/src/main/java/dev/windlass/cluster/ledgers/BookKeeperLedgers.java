@@ -100,6 +100,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
+    public void setCatchingUp(boolean catchingUp) {
+        supervisor.setCatchingUp(catchingUp);
+    }
+
+    @Override
     public Copies copies() {
         // A node that is about to end must not let the cluster pass for fully replicated.
         return peers.config().known().departure().isDone() ? Copies.REPAIRING : supervisor.copies();

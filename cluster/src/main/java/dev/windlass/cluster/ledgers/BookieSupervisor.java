@@ -12,8 +12,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +37,7 @@ final class BookieSupervisor implements AutoCloseable {
     private final RareLog waiting = new RareLog(LOG);
     private volatile @Nullable Run run;
     private volatile boolean thrifty;
+    private volatile boolean catchingUp = true;
 
     /** How many times in a row the store has failed for a reason other than a full disk. */
     private int failures;
@@ -74,6 +73,10 @@ final class BookieSupervisor implements AutoCloseable {
 
     void setThrifty(boolean wanted) {
         thrifty = wanted;
+    }
+
+    void setCatchingUp(boolean busy) {
+        catchingUp = busy;
     }
 
     Copies copies() {
@@ -124,7 +127,7 @@ final class BookieSupervisor implements AutoCloseable {
             }
         } catch (IOException e) {
             noteFailure(e);
-            if (isIndexCorrupt(e)) {
+            if (OpenIndexes.isCorruption(e)) {
                 // Such a store would open again, and fail again at its next compaction.
                 failures = FAILURES_BEFORE_SETTING_ASIDE;
             }
@@ -152,12 +155,14 @@ final class BookieSupervisor implements AutoCloseable {
 
     /**
      * The other nodes must first fix the end of every ledger. If two bookies emptied their stores while a ledger was
-     * open, they would outvote the third and cut it short.
+     * open, they would outvote the third and cut it short. They must also show that they hold the ledgers, since whatever
+     * keeps this store from opening may pass, and may have struck theirs too.
      */
     private void trySettingStoreAside(Set<Long> held) throws InterruptedException {
         try {
             for (long ledgerId : held) {
                 Futures.awaitUnlessDeleted(client.seal(ledgerId));
+                Futures.awaitUnlessDeleted(client.probeCopiesOf(peers.self(), ledgerId));
             }
             directory.setStoreAside();
         } catch (IOException e) {
@@ -171,11 +176,14 @@ final class BookieSupervisor implements AutoCloseable {
     }
 
     private void startRun(Set<Long> held) throws IOException, InterruptedException {
-        Repairer repairer = new Repairer(peers, catalog, client, held);
-        LocalBookie bookie = new LocalBookie();
+        Repairer repairer = new Repairer(peers, catalog, client, held, () -> catchingUp);
+        LocalBookie bookie = new LocalBookie(fault -> {
+            client.noteLocalFault(fault);
+            repairer.suspect(fault.ledgerId());
+        });
         try {
             directory.loadNativeLibraries();
-            repairer.start(bookie.start(peers.config(), directory.store(), catalog, space, repairer::suspect));
+            repairer.start(bookie.start(peers.config(), directory.store(), catalog, space));
             run = new Run(bookie, repairer);
             failures = 0;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -200,11 +208,6 @@ final class BookieSupervisor implements AutoCloseable {
         }
         failures++;
         LOG.error("The bookie in {} has failed: {}", directory.store(), ExceptionUtils.getRootCauseMessage(failure));
-    }
-
-    private static boolean isIndexCorrupt(Exception failure) {
-        RocksDBException cause = ExceptionUtils.throwableOfType(failure, RocksDBException.class);
-        return cause != null && cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption;
     }
 
     private boolean canSealWithoutThisNode() {

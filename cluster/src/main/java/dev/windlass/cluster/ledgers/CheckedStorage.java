@@ -2,7 +2,9 @@ package dev.windlass.cluster.ledgers;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -16,9 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** BookKeeper's storage, made to distrust its journal after a crash, its entry logs when it compacts them, and itself after a failed write. */
 final class CheckedStorage extends DbLedgerStorage {
+    private final Consumer<ReadFault> onFault;
     private volatile boolean replayingJournal = true;
     private volatile boolean closing;
     private volatile @Nullable IOException flushFailure;
+
+    CheckedStorage(Consumer<ReadFault> onFault) {
+        this.onFault = onFault;
+    }
 
     /** Returns why this storage must be opened again before it can be trusted, if it must. */
     Optional<IOException> failure() {
@@ -27,6 +34,11 @@ final class CheckedStorage extends DbLedgerStorage {
 
     Iterable<Long> ledgerIds() throws IOException {
         return getLedgerStorageList().getFirst().getActiveLedgersInRange(0, Long.MAX_VALUE);
+    }
+
+    /** A flush writes entries to a log before it indexes them. BookKeeper waits for it before any change of locations. */
+    void awaitRunningFlush() throws IOException {
+        getLedgerStorageList().getFirst().updateEntriesLocations(List.of());
     }
 
     @Override
@@ -78,7 +90,8 @@ final class CheckedStorage extends DbLedgerStorage {
                 new CheckedEntryLogs(
                         entryLogger,
                         entryDirectories.getAllLedgerDirs().getFirst().toPath(),
-                        this),
+                        this,
+                        onFault),
                 stats,
                 allocator,
                 writeCacheBytes,

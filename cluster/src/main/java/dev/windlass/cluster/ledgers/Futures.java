@@ -43,10 +43,10 @@ final class Futures {
         }
     }
 
-    /** Waits for an operation on one ledger, and returns nothing if the ledger has been deleted. */
+    /** Waits for an operation on one ledger, and returns nothing if it has no result or the ledger has been deleted. */
     static <T> Optional<T> awaitUnlessDeleted(CompletableFuture<T> future) throws IOException, InterruptedException {
         try {
-            return Optional.of(await(future));
+            return Optional.ofNullable(await(future));
         } catch (IOException e) {
             if (isDeletedLedger(e)) {
                 return Optional.empty();

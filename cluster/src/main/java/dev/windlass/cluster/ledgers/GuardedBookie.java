@@ -1,13 +1,14 @@
 package dev.windlass.cluster.ledgers;
 
 import com.google.common.util.concurrent.RateLimiter;
+import dev.windlass.cluster.RareLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -18,6 +19,7 @@ import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookieRequestHandler;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.slf4j.LoggerFactory;
 
 /** A bookie that trusts its disk neither to remember which ledgers are sealed nor to return what it was given. */
 final class GuardedBookie extends BookieImpl {
@@ -27,9 +29,10 @@ final class GuardedBookie extends BookieImpl {
 
     private final RateLimiter checkPace = RateLimiter.create(
             CHECKED_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors());
+    private final RareLog readFailures = new RareLog(LoggerFactory.getLogger(GuardedBookie.class));
     private final Catalog catalog;
     private final DiskSpace space;
-    private final LongConsumer onDamage;
+    private final Consumer<ReadFault> onFault;
 
     /** Whether the catalog had each ledger as open when this bookie first heard from its writer. */
     private final Map<Long, CompletableFuture<Boolean>> admitted = new ConcurrentHashMap<>();
@@ -41,7 +44,7 @@ final class GuardedBookie extends BookieImpl {
             ByteBufAllocator allocator,
             Catalog catalog,
             DiskSpace space,
-            LongConsumer onDamage)
+            Consumer<ReadFault> onFault)
             throws IOException, InterruptedException, BookieException {
         super(
                 settings,
@@ -55,7 +58,7 @@ final class GuardedBookie extends BookieImpl {
                 BookieServiceInfo.NO_INFO);
         this.catalog = catalog;
         this.space = space;
-        this.onDamage = onDamage;
+        this.onFault = onFault;
         storage.registerLedgerDeletionListener(admitted::remove);
     }
 
@@ -94,7 +97,7 @@ final class GuardedBookie extends BookieImpl {
                 handler.ctx().executor());
     }
 
-    /** Reports a damaged entry for repair, and fails the read so that the client asks another bookie. */
+    /** Reports an entry that it cannot read for repair, and fails the read so that the client asks another bookie. */
     @Override
     public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
         try {
@@ -102,7 +105,9 @@ final class GuardedBookie extends BookieImpl {
         } catch (NoLedgerException | NoEntryException e) {
             throw e;
         } catch (IOException e) {
-            onDamage.accept(ledgerId);
+            boolean damaged = e instanceof DamagedEntryException || OpenIndexes.isCorruption(e);
+            readFailures.warn("The bookie could not read entry %d of ledger %d: %s".formatted(entryId, ledgerId, e));
+            onFault.accept(new ReadFault(ledgerId, entryId, damaged));
             throw e;
         }
     }
@@ -167,7 +172,7 @@ final class GuardedBookie extends BookieImpl {
         }
         if (!Entries.isIntact(entry)) {
             entry.release();
-            throw new IOException("Entry " + entryId + " of ledger " + ledgerId + " is damaged");
+            throw new DamagedEntryException(ledgerId, entryId);
         }
         return entry;
     }

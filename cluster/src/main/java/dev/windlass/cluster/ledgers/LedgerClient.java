@@ -5,6 +5,7 @@ import dev.windlass.cluster.ledgers.Entries.Entry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.OpenBuilder;
@@ -30,6 +32,7 @@ import org.apache.commons.lang3.reflect.FieldUtils;
 final class LedgerClient implements AutoCloseable {
     private static final int BATCH_ENTRIES = 4_096;
     private static final int BATCH_BYTES = 3 << 20;
+    private static final Method READ_BATCH = batchReadMethod();
 
     /** Bounds the memory that copying takes. */
     private final Semaphore batchesInFlight = new Semaphore(3);
@@ -64,6 +67,10 @@ final class LedgerClient implements AutoCloseable {
 
     StallWatch stallWatch() {
         return stallWatch;
+    }
+
+    void noteLocalFault(ReadFault fault) {
+        soleCopies.note(fault);
     }
 
     CompletableFuture<WriteHandle> create(String owner) {
@@ -105,12 +112,25 @@ final class LedgerClient implements AutoCloseable {
         return Futures.await(catalog.read(ledgerId));
     }
 
-    /** Reads at least one of the entries from {@code first} up to {@code end}, which must all be confirmed. */
+    /** Fails unless some bookie has the last entry of each fragment that a node should hold. Repair stores that last. */
+    CompletableFuture<Void> probeCopiesOf(int node, long ledgerId) {
+        return open(ledgerId)
+                .thenCompose(ledger -> CompletableFuture.allOf(
+                        LedgerRecords.finishedFragments(ledger.getLedgerMetadata(), node).stream()
+                                .filter(fragment -> fragment.first() < fragment.end())
+                                .map(fragment -> readSome(ledger, fragment.end() - 1, fragment.end()))
+                                .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    /**
+     * Reads at least one of the entries from {@code first} up to {@code end}, which must all be confirmed, and at most
+     * {@link #BATCH_BYTES}.
+     */
     CompletableFuture<List<Entry>> readSome(ReadHandle ledger, long first, long end) {
         // One bookie answers the whole batch, and only entries of the same fragment are known to be on it.
         Long nextFragment = ledger.getLedgerMetadata().getAllEnsembles().higherKey(first);
         long count = Math.min(nextFragment == null ? end : Math.min(end, nextFragment), first + BATCH_ENTRIES) - first;
-        return ledger.batchReadUnconfirmedAsync(first, (int) count, BATCH_BYTES)
+        return readBatch(ledger, first, (int) count)
                 .thenApply(LedgerClient::copyAndFree)
                 .exceptionallyCompose(failure -> soleCopies.explainRead(ledger.getLedgerMetadata(), first, failure));
     }
@@ -216,6 +236,31 @@ final class LedgerClient implements AutoCloseable {
                         pool.close(false);
                     }
                 });
+    }
+
+    /**
+     * The public call takes a bookie that is down for one that is too old for batches. From then on it asks for all the entries
+     * at once, whatever their size.
+     */
+    @SuppressWarnings("unchecked") // As the method declares it.
+    private static CompletableFuture<LedgerEntries> readBatch(ReadHandle ledger, long first, int count) {
+        try {
+            return (CompletableFuture<LedgerEntries>)
+                    READ_BATCH.invoke(ledger, first, count, (long) BATCH_BYTES, /* isRecoveryRead */ false);
+        } catch (ReflectiveOperationException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static Method batchReadMethod() {
+        try {
+            Method method = LedgerHandle.class.getDeclaredMethod(
+                    "batchReadEntriesInternalAsync", long.class, int.class, long.class, boolean.class);
+            method.setAccessible(true);
+            return method;
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError("BookKeeper's client has changed", e);
+        }
     }
 
     /** The client has no call that makes it forget a bookie. */

@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.CheckpointSource;
@@ -30,14 +30,20 @@ import org.jspecify.annotations.Nullable;
 final class LocalBookie implements AutoCloseable {
     private static final ByteBufAllocator ALLOCATOR = new BoundedAllocator();
 
-    private final CheckedStorage storage = new CheckedStorage();
+    private final Consumer<ReadFault> onFault;
+    private final CheckedStorage storage;
     private final OpenIndexes indexes = new OpenIndexes();
     private long lastCollectionNanos = System.nanoTime();
     private @Nullable GuardedBookie bookie;
     private @Nullable BookieServer server;
 
+    LocalBookie(Consumer<ReadFault> onFault) {
+        this.onFault = onFault;
+        this.storage = new CheckedStorage(onFault);
+    }
+
     /** Replays the journal and starts to serve. Must be closed also if it fails. */
-    GuardedBookie start(NodeConfig config, Path store, Catalog catalog, DiskSpace space, LongConsumer onDamage)
+    GuardedBookie start(NodeConfig config, Path store, Catalog catalog, DiskSpace space)
             throws IOException, InterruptedException {
         DurableFiles.createDirectories(store);
         ServerConfiguration settings = BookieSettings.of(config, store, space.fileMib());
@@ -51,7 +57,7 @@ final class LocalBookie implements AutoCloseable {
                 storage.initialize(settings, live, directories, directories, NullStatsLogger.INSTANCE, ALLOCATOR));
         storage.setCheckpointSource(CheckpointSource.DEFAULT);
         try {
-            bookie = new GuardedBookie(settings, storage, directories, ALLOCATOR, catalog, space, onDamage);
+            bookie = new GuardedBookie(settings, storage, directories, ALLOCATOR, catalog, space, onFault);
             server = new BookieServer(settings, bookie, NullStatsLogger.INSTANCE, ALLOCATOR, new AlwaysChecked());
         } catch (BookieException | KeeperException | ReplicationException | SecurityException e) {
             throw new IOException(e);

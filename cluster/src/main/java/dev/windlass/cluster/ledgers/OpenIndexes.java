@@ -11,7 +11,10 @@ import org.apache.bookkeeper.bookie.storage.ldb.KeyValueStorageRocksDB;
 import org.apache.bookkeeper.bookie.storage.ldb.LedgerMetadataIndex;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,5 +74,11 @@ final class OpenIndexes implements AutoCloseable {
                 LOG.warn("An index could not be closed: {}", e.getMessage());
             }
         }
+    }
+
+    /** Tells whether a failure comes from damage in an index, and so will not pass. */
+    static boolean isCorruption(Exception failure) {
+        RocksDBException cause = ExceptionUtils.throwableOfType(failure, RocksDBException.class);
+        return cause != null && cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption;
     }
 }

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node cannot tell that its disk is old, so every start checks every ledger. Later a ledger is checked when the
  * catalog asks for it, when a read finds damage, and slowly in turn.
+ *
+ * <p>A start first seals the open ledgers, since only there could a forgotten entry decide anything, and repairs the ledgers
+ * whose ends are missing. Reading the others through gives way to the engine while that catches up.
  */
 final class Repairer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
@@ -30,6 +34,9 @@ final class Repairer implements AutoCloseable {
     private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(5);
     private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
+    /** An engine that takes longer may be waiting for a repair itself. */
+    private static final Duration MAX_DEFERRAL = Duration.ofSeconds(60);
+
     private final int self;
     private final Duration pollInterval;
     private final Duration scrubInterval;
@@ -37,6 +44,15 @@ final class Repairer implements AutoCloseable {
     private final LedgerClient client;
     private final Relocator relocator;
     private final CountDownLatch closed = new CountDownLatch(1);
+
+    private final BooleanSupplier engineIsCatchingUp;
+    private final long startNanos = System.nanoTime();
+
+    /** Those that the node held at its start, and has not looked at since. */
+    private final DueLedgers unseen = new DueLedgers();
+
+    /** Those of them that seemed whole at a glance, and have yet to be read through. */
+    private final DueLedgers unread = new DueLedgers();
 
     /** Any entry of these may be missing, so they are sealed if this bookie holds their open end. */
     private final DueLedgers inDoubt = new DueLedgers();
@@ -55,7 +71,13 @@ final class Repairer implements AutoCloseable {
         void run() throws IOException, InterruptedException;
     }
 
-    Repairer(Peers peers, Catalog catalog, LedgerClient client, Set<Long> heldAtStart) {
+    Repairer(
+            Peers peers,
+            Catalog catalog,
+            LedgerClient client,
+            Set<Long> heldAtStart,
+            BooleanSupplier engineIsCatchingUp) {
+        this.engineIsCatchingUp = engineIsCatchingUp;
         this.self = peers.self();
         pollInterval = peers.config().spaced(POLL_INTERVAL);
         scrubInterval = peers.config().spaced(SCRUB_INTERVAL);
@@ -63,7 +85,7 @@ final class Repairer implements AutoCloseable {
         this.catalog = catalog;
         this.client = client;
         relocator = new Relocator(peers, catalog, client);
-        heldAtStart.forEach(inDoubt::add);
+        heldAtStart.forEach(unseen::add);
     }
 
     void start(GuardedBookie bookie) {
@@ -75,7 +97,12 @@ final class Repairer implements AutoCloseable {
     }
 
     boolean isComplete() {
-        return upToDate && inDoubt.isEmpty() && requested.isEmpty() && !relocator.isBusy();
+        return upToDate
+                && unseen.isEmpty()
+                && unread.isEmpty()
+                && inDoubt.isEmpty()
+                && requested.isEmpty()
+                && !relocator.isBusy();
     }
 
     /** The thread is not interrupted, because that would close the bookie's files under it. */
@@ -94,8 +121,10 @@ final class Repairer implements AutoCloseable {
     private void run(GuardedBookie bookie) {
         List<Chore> chores = List.of(
                 this::takeRequests,
+                () -> unseen.workOff(ledgerId -> glanceAt(bookie, client.settleFor(self, ledgerId)), this::isClosed),
                 () -> inDoubt.workOff(ledgerId -> repair(bookie, client.settleFor(self, ledgerId)), this::isClosed),
                 () -> requested.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), this::isClosed),
+                () -> unread.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), () -> isClosed() || givesWay()),
                 () -> relocator.round(index.ledgers(), this::isClosed),
                 () -> scrubOne(bookie));
         try {
@@ -139,6 +168,18 @@ final class Repairer implements AutoCloseable {
         }
     }
 
+    private void glanceAt(GuardedBookie bookie, Versioned<LedgerMetadata> record) {
+        long ledgerId = record.getValue().getLedgerId();
+        boolean holdsEnds = LedgerRecords.finishedFragments(record.getValue(), self).stream()
+                .allMatch(fragment ->
+                        fragment.first() >= fragment.end() || bookie.holdsIntact(ledgerId, fragment.end() - 1));
+        (holdsEnds ? unread : requested).add(ledgerId);
+    }
+
+    private boolean givesWay() {
+        return engineIsCatchingUp.getAsBoolean() && System.nanoTime() - startNanos < MAX_DEFERRAL.toNanos();
+    }
+
     private void repair(GuardedBookie bookie, Versioned<LedgerMetadata> record)
             throws IOException, InterruptedException {
         long ledgerId = record.getValue().getLedgerId();
@@ -154,7 +195,7 @@ final class Repairer implements AutoCloseable {
 
     /** Finds damage in entries that nobody reads. It seals nothing. */
     private void scrubOne(GuardedBookie bookie) throws IOException, InterruptedException {
-        if (System.nanoTime() - nextScrubNanos < 0) {
+        if (System.nanoTime() - nextScrubNanos < 0 || givesWay()) {
             return;
         }
         nextScrubNanos = System.nanoTime() + scrubInterval.toNanos();

@@ -2,9 +2,12 @@ package dev.windlass.cluster.ledgers;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.cache.CacheBuilder;
 import dev.windlass.engine.platform.DataLoss;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -21,6 +24,14 @@ final class SoleCopies {
     static final String REMEDY = "A cluster of one node has no other copy. Check the disk. If it is sound, put back a"
             + " whole copy of the data directory, or restore a backup into a new one, and send the later input again";
 
+    private static final int MAX_FAULTS_KEPT = 4_096;
+
+    /** The only bookie is this node's. Its answers do not tell damage from a read error that may pass, but these do. */
+    private final Set<ReadFault> recentFaults = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .maximumSize(MAX_FAULTS_KEPT)
+            .<ReadFault, Boolean>build()
+            .asMap());
+
     private final Catalog catalog;
     private final BookieClient bookies;
     private final Path directory;
@@ -29,6 +40,10 @@ final class SoleCopies {
         this.catalog = catalog;
         this.bookies = bookies;
         this.directory = directory;
+    }
+
+    void note(ReadFault fault) {
+        recentFaults.add(fault);
     }
 
     /** Fails with a {@link DataLoss} if any confirmed entry is gone, and otherwise as the seal did. */
@@ -84,7 +99,12 @@ final class SoleCopies {
         String fate = switch (code) {
             case BKException.Code.OK -> "";
             case BKException.Code.NoSuchLedgerExistsException, BKException.Code.NoSuchEntryException -> "missing";
-            case BKException.Code.ReadException -> "unreadable";
+            case BKException.Code.ReadException -> {
+                if (!recentFaults.contains(new ReadFault(ledger.getLedgerId(), entryId, /* damaged= */ true))) {
+                    throw new IOException(BKException.create(code));
+                }
+                yield "unreadable";
+            }
             default -> throw new IOException(BKException.create(code));
         };
         if (!fate.isEmpty()) {

@@ -1,11 +1,14 @@
 package dev.windlass.cluster.ledgers;
 
 import static dev.windlass.cluster.ledgers.Samples.assertHolds;
-import static dev.windlass.cluster.ledgers.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.engine.platform.Ledgers;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,8 +39,8 @@ class CompactionTest {
     @EnumSource
     void compactionKeepsEveryEntryOfARepairedCopy(Part damaged, @TempDir Path root) throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
-            long kept = writeAndClose(cluster, ENTRIES);
-            long garbage = writeAndClose(cluster, 200);
+            long kept = cluster.writeAndClose(ENTRIES);
+            long garbage = cluster.writeAndClose(200);
             cluster.stopAndDropJournal(2);
             Path log = cluster.flipBit(2, Samples.storedIds(kept, DAMAGED_ENTRY_ID), damaged.offset);
             cluster.start(2);
@@ -60,8 +63,8 @@ class CompactionTest {
     @Test
     void aThriftyStoreFreesALedgerThatIsASmallPartOfItsFile(@TempDir Path root) throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
-            long kept = writeAndClose(cluster, 160);
-            long garbage = writeAndClose(cluster, 40);
+            long kept = cluster.writeAndClose(160);
+            long garbage = cluster.writeAndClose(40);
             cluster.stopAndDropJournal(2);
             List<Path> logs = cluster.entryLogs(2);
             cluster.start(2);
@@ -76,12 +79,52 @@ class CompactionTest {
         }
     }
 
-    /** Sealing an open ledger would store its last entries a second time, in another file. */
-    private static long writeAndClose(TestCluster cluster, int entries) throws Exception {
-        Ledgers.Writer writer = write(cluster.node(0), entries);
-        writer.close();
-        TestCluster.await(
-                "the ledger is closed", () -> cluster.record(writer.id()).isClosed());
-        return writer.id();
+    @Test
+    void damageThatOnlyCompactionMeetsIsRepairedBeforeItsFileGoes(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            // The slow check of one ledger after another would take minutes to get through these.
+            for (int i = 0; i < 40; i++) {
+                cluster.writeAndClose(1);
+            }
+            long kept = cluster.writeAndClose(ENTRIES);
+            long garbage = cluster.writeAndClose(200);
+            cluster.stopAndDropJournal(2);
+            cluster.start(2);
+            cluster.awaitComplete();
+            Path log = cluster.flipBit(2, Samples.storedIds(kept, DAMAGED_ENTRY_ID), Part.CHECKSUM.offset);
+
+            cluster.node(2).delete(garbage).join();
+            TestCluster.await("the damaged file is compacted", () -> Files.notExists(log));
+
+            cluster.stopAllBut(2);
+            assertHolds(cluster.node(2).seal(kept).join(), ENTRIES);
+        }
+    }
+
+    /** The list of ledgers at the end of a file has no checksum. */
+    @Test
+    void aLedgerThatItsFileFailsToListIsKept(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
+            long unlisted = cluster.writeAndClose(ENTRIES);
+            long listed = cluster.writeAndClose(1);
+            long garbage = cluster.writeAndClose(800);
+            cluster.stopAndDropJournal(0);
+            Path log = cluster.entryLogs(0).getFirst();
+            byte[] bytes = Files.readAllBytes(log);
+            int list = Math.toIntExact(ByteBuffer.wrap(bytes).getLong(8));
+            assertThat(list).as("the file is closed").isPositive();
+            bytes[
+                    list
+                            + Bytes.indexOf(Arrays.copyOfRange(bytes, list, bytes.length), Longs.toByteArray(unlisted))
+                            + 7] ^= 1;
+            Files.write(log, bytes);
+            cluster.start(0);
+
+            cluster.node(0).delete(garbage).join();
+            TestCluster.await("the file is compacted", () -> Files.notExists(log));
+
+            assertHolds(cluster.node(0).seal(unlisted).join(), ENTRIES);
+            assertHolds(cluster.node(0).seal(listed).join(), 1);
+        }
     }
 }

@@ -63,7 +63,7 @@ final class TestCluster implements AutoCloseable {
     public static void main(String[] args) throws Exception {
         NodeConfig config = NodeConfig.onLoopback(
                 Integer.parseInt(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[2]), Path.of(args[3]));
-        BookKeeperLedgers.start(config);
+        BookKeeperLedgers.start(config).setCatchingUp(false);
         System.out.println("started");
         System.in.readAllBytes();
         Runtime.getRuntime().halt(0);
@@ -218,6 +218,28 @@ final class TestCluster implements AutoCloseable {
         throw new AssertionError("No entry log of node " + node + " has these bytes");
     }
 
+    /**
+     * Makes every new attempt to open a file fail, until the result is closed. The file can still be deleted, as one that the
+     * disk fails to read can.
+     */
+    AutoCloseable makeUnreadable(Path file) throws IOException {
+        Path hidden = Files.move(file, Files.createTempDirectory(root, "hidden").resolve("file"));
+        Files.createDirectory(file);
+        return () -> {
+            if (Files.deleteIfExists(file)) {
+                Files.move(hidden, file);
+            }
+        };
+    }
+
+    /** Sealing an open ledger would store its last entries a second time, in another file. */
+    long writeAndClose(int entries) throws Exception {
+        Ledgers.Writer writer = Samples.write(node(0), entries);
+        writer.close();
+        await("the ledger is closed", () -> record(writer.id()).isClosed());
+        return writer.id();
+    }
+
     /** Copies a stopped node's disk, for {@link #rollBack}. */
     void backUp(int node) throws IOException {
         Path backup = root.resolve("backup-" + node);
@@ -247,6 +269,15 @@ final class TestCluster implements AutoCloseable {
                 .toList();
     }
 
+    boolean hasStored(int node, byte[] landmark) throws IOException {
+        for (Path log : entryLogs(node)) {
+            if (Bytes.indexOf(Files.readAllBytes(log), landmark) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Creates a ledger, trying again as the engine does. */
     Ledgers.Writer awaitCreate(int node) throws Exception {
         AtomicReference<Ledgers.Writer> created = new AtomicReference<>();
@@ -258,7 +289,9 @@ final class TestCluster implements AutoCloseable {
         return created.get();
     }
 
+    /** Plays an engine that has caught up, and waits for the check that had given way to it. */
     void awaitComplete() throws Exception {
+        nodes.values().forEach(node -> node.setCatchingUp(false));
         await(
                 "all copies are in place",
                 () -> nodes.values().stream().allMatch(node -> node.copies() == Ledgers.Copies.COMPLETE));

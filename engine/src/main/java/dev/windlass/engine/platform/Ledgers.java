@@ -46,6 +46,9 @@ public interface Ledgers {
     /** Says whether this node's store is to spend much work on freeing a little more of the deleted ledgers' space. */
     void setThrifty(boolean thrifty);
 
+    /** Says whether the engine is restoring state or running windows, as at first. The check after a start gives way to that. */
+    void setCatchingUp(boolean catchingUp);
+
     /** Tells what is known now about the copies that this node looks after. */
     Copies copies();
 

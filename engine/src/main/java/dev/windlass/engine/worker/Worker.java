@@ -105,6 +105,8 @@ public final class Worker {
             partitions.admission().credit().grant(allowance);
             node.platform().ledgers().setThrifty(allowance.diskIsScarce());
         }
+        boolean restored = attempt != null && attempt.report().ready();
+        node.platform().ledgers().setCatchingUp(!restored || directive.batch() != null);
         view.changed().raise();
         noteChange();
     }

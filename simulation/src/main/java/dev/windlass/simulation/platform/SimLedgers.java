@@ -91,6 +91,9 @@ final class SimLedgers implements Ledgers {
     public void setThrifty(boolean thrifty) {}
 
     @Override
+    public void setCatchingUp(boolean catchingUp) {}
+
+    @Override
     public Copies copies() {
         return process.machine().isDiskFull() ? Copies.DISK_FULL : Copies.COMPLETE;
     }
