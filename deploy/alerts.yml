@@ -89,6 +89,16 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value | humanizePercentage }} of links are {{ $labels.verdict }}, and will be in no window."}
 
+      # The last line spares a cluster that has had no links yet.
+      - alert: WindlassNoLinksArriving
+        expr: |
+          sum(increase(windlass_links_total{verdict="accepted"}[2m])) == 0
+            and max(windlass_cluster_ready) == 1
+            and sum(increase(windlass_links_total{verdict="accepted"}[1d])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The cluster is ready, but has accepted no link for minutes. Look at the producers and their dead letters."}
+
       - alert: WindlassSlowNode
         expr: |
           rate(windlass_loop_busy_seconds_total[10m]) > 0.1
@@ -96,3 +106,66 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} takes over twice the average time for its turns, and the others wait for it."}
+
+  # For sources that run with --metrics-port, scraped as the job "windlass-kafka". Without any, these stay silent.
+  - name: windlass-kafka
+    rules:
+      - alert: WindlassKafkaSourceDown
+        expr: up{job="windlass-kafka"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The source at {{ $labels.instance }} is down. If it stopped by itself, its last log line says how to go on."}
+
+      - alert: WindlassKafkaTopicUnread
+        expr: |
+          max by (topic, consumer_group) (max_over_time(windlass_kafka_assigned_partitions[1h]))
+            unless sum by (topic, consumer_group) (windlass_kafka_assigned_partitions) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No source reads {{ $labels.topic }}. Start one before --max-hold is over, or links will be late."}
+
+      - alert: WindlassKafkaSourceWaiting
+        expr: max by (topic, consumer_group, dependency) (windlass_kafka_waiting) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Calls from the sources of {{ $labels.topic }} to {{ $labels.dependency }} fail. Their last warning has the cause."}
+
+      - alert: WindlassKafkaSourceStalled
+        expr: windlass_kafka_stalled_seconds > 120 unless on (instance) windlass_kafka_waiting == 1
+        labels: {severity: page}
+        annotations: {summary: "The source at {{ $labels.instance }} has done nothing for {{ $value | humanizeDuration }}, and names no cause. Restart it."}
+
+      # The partition's end a minute ago, less the offset that it has been delivered to now.
+      - alert: WindlassKafkaLagging
+        expr: |
+          sum by (topic, consumer_group) (
+            max by (topic, consumer_group, partition) (windlass_kafka_committed_offset offset 1m + windlass_kafka_lag_records offset 1m)
+              - max by (topic, consumer_group, partition) (windlass_kafka_committed_offset) > 0)
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanize }} records have waited in {{ $labels.topic }} for over a minute. If no other alert says why, look for an open transaction, or add sources."}
+
+      # Here and below, the first branch sees what a source counted before its first scrape.
+      - alert: WindlassKafkaDeadLetters
+        expr: |
+          sum by (topic, consumer_group, verdict) (
+            (windlass_kafka_records_total{verdict!~"accepted|denied"} unless windlass_kafka_records_total offset 10m)
+              or increase(windlass_kafka_records_total{verdict!~"accepted|denied"}[10m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanize }} records of {{ $labels.topic }} were {{ $labels.verdict }} in 10 minutes, and are dead letters. The source's log has an example."}
+
+      - alert: WindlassKafkaManyDeadLetters
+        expr: |
+          sum by (topic, consumer_group) (rate(windlass_kafka_records_total{verdict!~"accepted|denied"}[2m]))
+            / sum by (topic, consumer_group) (rate(windlass_kafka_records_total[2m])) > 0.05
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the records of {{ $labels.topic }} become dead letters. Has a producer changed?"}
+
+      - alert: WindlassKafkaLostRecords
+        expr: |
+          sum by (topic, consumer_group) (
+            (windlass_kafka_log_losses_total unless windlass_kafka_log_losses_total offset 1h)
+              or increase(windlass_kafka_log_losses_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Kafka has lost records of {{ $labels.topic }}. The source's log has the offsets. Have the producers send that time's links again."}

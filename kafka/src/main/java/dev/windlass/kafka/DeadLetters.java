@@ -21,6 +21,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,9 @@ final class DeadLetters implements AutoCloseable {
                 writes.get(index).get();
             } catch (ExecutionException e) {
                 switch (e.getCause()) {
-                    case RetriableException passing -> throw passing;
+                    case RetriableException passing ->
+                        throw new TimeoutException(
+                                "Topic '%s' takes no dead letters: %s".formatted(topic, passing.getMessage()), passing);
                     case RecordTooLargeException _, RecordBatchTooLargeException _
                     when limit > 0 -> tooLarge.add(letter);
                     case null, default ->

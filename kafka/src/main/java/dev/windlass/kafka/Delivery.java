@@ -13,12 +13,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes one intended batch to its end: each record is accepted by the cluster or written as a dead letter. */
 record Delivery(WindlassClient client, LinkParser parser, DeadLetters deadLetters, Status cluster) {
-    private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
     private static final int KEY_REUSED = 422;
     private static final String UNCONFIRMED = "unconfirmed";
 
@@ -27,7 +24,7 @@ record Delivery(WindlassClient client, LinkParser parser, DeadLetters deadLetter
 
     /** What a batch came to. {@code shownTimes} are those that tell how far its partition has come, in order. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Outcome(long[] shownTimes, long accepted, long rejected) {}
+    record Outcome(long[] shownTimes, long accepted, List<Letter> letters) {}
 
     Outcome deliver(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
         List<Link> links = new ArrayList<>();
@@ -54,7 +51,7 @@ record Delivery(WindlassClient client, LinkParser parser, DeadLetters deadLetter
                 .filter(index -> !disregarded.get(index))
                 .mapToLong(index -> timeShownBy(links.get(index), origins.get(index)))
                 .toArray();
-        return new Outcome(shownTimes, verdict.accepted(), letters.size());
+        return new Outcome(shownTimes, verdict.accepted(), letters);
     }
 
     /** A link from after its record was written comes from a fast clock, and says nothing of the records behind it. */
@@ -88,7 +85,7 @@ record Delivery(WindlassClient client, LinkParser parser, DeadLetters deadLetter
             if (e.status() != KEY_REUSED) {
                 throw e;
             }
-            return unconfirmed(intent, links.size());
+            return unconfirmed(links.size());
         }
     }
 
@@ -96,8 +93,7 @@ record Delivery(WindlassClient client, LinkParser parser, DeadLetters deadLetter
      * The cluster has judged this batch as it was before Kafka changed it, and tells that verdict only for the old bytes.
      * Under a new key the links could count twice, so each gets a dead letter.
      */
-    private static Verdict unconfirmed(Bookmark.Intent intent, int links) {
-        LOG.warn("Batch {} has changed since it was first sent. Its {} links become dead letters", intent.key(), links);
+    private static Verdict unconfirmed(int links) {
         String detail = "Its batch has changed since it was first sent, so the cluster may or may not have this link";
         return new Verdict(
                 0,

@@ -46,8 +46,9 @@ final class Feed {
      * Adds records as far as they are this log's, and ends at the first that is not.
      *
      * @param next may lie past the last record, because a transaction's markers take offsets too
+     * @return whether the feed goes on
      */
-    void add(List<ConsumerRecord<byte[], byte[]>> records, Position next) {
+    boolean add(List<ConsumerRecord<byte[], byte[]>> records, Position next) {
         for (ConsumerRecord<byte[], byte[]> record : records) {
             if (advanceTo(Position.after(record))) {
                 loose.add(record);
@@ -58,6 +59,7 @@ final class Feed {
             var _ = advanceTo(next);
         }
         pack();
+        return !ended;
     }
 
     private boolean advanceTo(Position place) {

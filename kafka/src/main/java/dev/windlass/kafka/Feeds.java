@@ -1,6 +1,7 @@
 package dev.windlass.kafka;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,9 +10,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -38,6 +42,10 @@ final class Feeds implements ConsumerRebalanceListener {
     private final Topics topics;
     private final Commits commits;
     private final Leaders leaders;
+
+    /** As the callbacks have told it. Under the newer group protocol, the consumer's own set changes on another thread. */
+    private final Set<TopicPartition> assigned = ConcurrentHashMap.newKeySet();
+
     private final Map<TopicPartition, Feed> feeds = new HashMap<>();
 
     /** With no bookmark, the group has never read the partition. */
@@ -47,6 +55,11 @@ final class Feeds implements ConsumerRebalanceListener {
 
     /** The latest epoch among each partition's fetched records, of which a deposed leader knows nothing. */
     private final Map<TopicPartition, Integer> fetchedEpochs = new HashMap<>();
+
+    /** What has gone wrong with partitions since {@link #takeProblems}. */
+    private final List<String> problems = new ArrayList<>();
+
+    private final AtomicLong losses = new AtomicLong();
 
     Feeds(Consumer<byte[], byte[]> consumer, LogProbe probe, Topics topics, Commits commits) {
         this.consumer = consumer;
@@ -65,6 +78,31 @@ final class Feeds implements ConsumerRebalanceListener {
         return feeds.values().stream().mapToInt(feed -> feed.parcels().size()).sum();
     }
 
+    /** Returns how often a log was found to have lost records. Any thread may call this. */
+    long losses() {
+        return losses.get();
+    }
+
+    /** Any thread may call this. */
+    int assignedCount() {
+        return assigned.size();
+    }
+
+    /** Returns what keeps single partitions from being read, while the others go on. */
+    List<String> takeProblems() {
+        if (!leaders.silent().isEmpty()) {
+            problems.add("No leader answers for " + numbersOf(leaders.silent()));
+        }
+        List<String> taken = List.copyOf(problems);
+        problems.clear();
+        return taken;
+    }
+
+    private static String numbersOf(Collection<TopicPartition> partitions) {
+        return "partitions "
+                + partitions.stream().map(TopicPartition::partition).sorted().toList();
+    }
+
     /** Fetches what arrives within a moment, until each feed has enough for another batch. */
     void fetch() throws InterruptedException {
         admitAssigned();
@@ -76,7 +114,7 @@ final class Feeds implements ConsumerRebalanceListener {
             // The poll brought a partition that has no commit, and the next call admits it.
         } catch (OffsetOutOfRangeException refusal) {
             refusal.offsetOutOfRangePartitions().keySet().stream()
-                    .filter(consumer.assignment()::contains)
+                    .filter(assigned::contains)
                     .forEach(this::end);
         }
     }
@@ -95,8 +133,7 @@ final class Feeds implements ConsumerRebalanceListener {
             feeds.forEach((partition, feed) -> {
                 OffsetAndMetadata next = records.nextOffsets().get(partition);
                 if (next != null) {
-                    feed.add(records.records(partition), Position.of(next));
-                    fetchedEpochs.merge(partition, Position.of(next).epoch(), Math::max);
+                    add(partition, feed, records.records(partition), Position.of(next));
                 }
             });
             if (records.isEmpty()) {
@@ -105,16 +142,24 @@ final class Feeds implements ConsumerRebalanceListener {
         }
     }
 
+    private void add(TopicPartition partition, Feed feed, List<ConsumerRecord<byte[], byte[]>> records, Position next) {
+        fetchedEpochs.merge(partition, next.epoch(), Math::max);
+        if (!feed.add(records, next)
+                && next.epoch() <= feed.bookmark().progress().leaderEpoch()) {
+            problems.add("Records of " + partition + " have arrived that are not in its leader's log");
+        }
+    }
+
     /** Reads the bookmarks of new partitions. This may time out, so it is not done inside a rebalance. */
     private void admitAssigned() {
-        Set<TopicPartition> assigned = new HashSet<>(consumer.assignment());
-        assigned.removeAll(feeds.keySet());
-        assigned.removeAll(waiting.keySet());
-        if (assigned.isEmpty()) {
+        Set<TopicPartition> added = new HashSet<>(assigned);
+        added.removeAll(feeds.keySet());
+        added.removeAll(waiting.keySet());
+        if (added.isEmpty()) {
             return;
         }
-        Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(assigned);
-        for (TopicPartition partition : assigned) {
+        Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(added);
+        for (TopicPartition partition : added) {
             waiting.put(
                     partition,
                     Optional.ofNullable(found.get(partition))
@@ -155,7 +200,7 @@ final class Feeds implements ConsumerRebalanceListener {
 
     /** Ends the feeds whose leader has been replaced, and opens the waiting partitions whose leader answers. */
     private void followLeaders() throws InterruptedException {
-        for (var answer : leaders.poll(consumer.assignment()).entrySet()) {
+        for (var answer : leaders.poll(assigned).entrySet()) {
             TopicPartition partition = answer.getKey();
             Feed feed = feeds.get(partition);
             if (feed == null) {
@@ -172,27 +217,32 @@ final class Feeds implements ConsumerRebalanceListener {
         try {
             log = probe.survey(partition, known.map(Bookmark::progress).orElse(null), leaderEpoch);
         } catch (RetriableException e) {
-            LOG.info("Will try again: {}", e.getMessage());
+            problems.add("Cannot look at the log of " + partition + ": " + e.getMessage());
             return;
         }
         Bookmark before = known.orElseGet(() -> Bookmark.at(log.firstUnread().offset()));
         Bookmark after = before.in(log);
-        logChange(partition, before, after);
+        reportLoss(partition, before, after);
         consumer.seek(partition, after.offset());
         waiting.remove(partition);
         feeds.put(partition, new Feed(log, after));
     }
 
-    private static void logChange(TopicPartition partition, Bookmark before, Bookmark after) {
+    private void reportLoss(TopicPartition partition, Bookmark before, Bookmark after) {
         Position read = before.position();
-        if (read.offset() != after.offset() || (read.hasEpoch() && !read.equals(after.position()))) {
+        boolean lostRead = read.offset() != after.offset() || (read.hasEpoch() && !read.equals(after.position()));
+        boolean lostIntended = !before.intents().equals(after.intents());
+        if (lostRead || lostIntended) {
+            losses.incrementAndGet();
+        }
+        if (lostRead) {
             LOG.warn(
                     "Kafka has lost records of {}, which was read to offset {}. Reading goes on at {}, its first unread record",
                     partition,
                     read.offset(),
                     after.offset());
         }
-        if (!before.intents().equals(after.intents())) {
+        if (lostIntended) {
             LOG.warn(
                     "Kafka has lost offsets {} to {} of {}, which were on their way to the cluster and may not have arrived",
                     after.intents().isEmpty() ? before.offset() : after.intendedUntil(),
@@ -222,10 +272,13 @@ final class Feeds implements ConsumerRebalanceListener {
         partitions.stream()
                 .filter(partition -> !feeds.containsKey(partition))
                 .forEach(partition -> consumer.pause(List.of(partition)));
+        assigned.addAll(partitions);
+        LOG.info("This source reads {}", numbersOf(assigned));
     }
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
         Stream.of(feeds, waiting, committed, fetchedEpochs).forEach(map -> partitions.forEach(map::remove));
+        partitions.forEach(assigned::remove);
     }
 }

@@ -3,7 +3,9 @@ package dev.windlass.kafka;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.kafka.SourceStats.Dependency;
 import java.net.HttpURLConnection;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +51,11 @@ public final class KafkaSource {
     private final SourceSettings settings;
     private final WindlassClient client;
     private final LinkParser parser;
-    private final LongAdder accepted = new LongAdder();
-    private final LongAdder rejected = new LongAdder();
+    private final Tally tally;
+    private final Outages outages = new Outages(LOG);
+    private volatile @Nullable Feeds runningFeeds;
+    private volatile @Nullable GroupOffsets groupOffsets;
+    private volatile long lastRoundNanos = System.nanoTime();
     private volatile boolean stopping;
 
     /** The source outlasts any outage. The client's patience is only how soon it notices {@link #stop} during one. */
@@ -58,6 +63,7 @@ public final class KafkaSource {
         this.settings = settings;
         this.client = client;
         this.parser = parser;
+        tally = new Tally(LOG, settings.deadLetterTopic());
     }
 
     /**
@@ -69,11 +75,15 @@ public final class KafkaSource {
         Status cluster = client.status();
         try (Topics topics = new Topics(settings)) {
             Commits commits = topics.prepare();
+            GroupOffsets offsets = topics.groupOffsets();
+            offsets.start(commits);
+            groupOffsets = offsets;
             Closer closer = new Closer(settings, client, topics, commits, cluster);
             try (Consumer<byte[], byte[]> consumer = newConsumer();
                     LogProbe probe = new LogProbe(settings, topics, commits);
                     DeadLetters deadLetters = new DeadLetters(settings)) {
                 Feeds feeds = new Feeds(consumer, probe, topics, commits);
+                runningFeeds = feeds;
                 consumer.subscribe(List.of(settings.topic()), feeds);
                 try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
                     while (!stopping) {
@@ -82,6 +92,7 @@ public final class KafkaSource {
                             feeds.fetch();
                             settle(feeds);
                             send(feeds, closer, new Delivery(client, parser, deadLetters, closer.cluster()), senders);
+                            endRound(feeds);
                         });
                     }
                 }
@@ -95,7 +106,14 @@ public final class KafkaSource {
         void run() throws InterruptedException;
     }
 
-    private static void tolerating(Closer closer, Step step) throws InterruptedException {
+    private void endRound(Feeds feeds) {
+        long now = System.nanoTime();
+        feeds.takeProblems().forEach(problem -> outages.note(Dependency.KAFKA, problem, now));
+        outages.endCalmOnes(now);
+        lastRoundNanos = now;
+    }
+
+    private void tolerating(Closer closer, Step step) throws InterruptedException {
         try {
             step.run();
         } catch (RetriableException | RebalanceInProgressException | CommitFailedException | WindlassException e) {
@@ -109,14 +127,24 @@ public final class KafkaSource {
         stopping = true;
     }
 
-    /** Returns how many links this source has seen accepted, which includes a predecessor's last batches. */
-    public long accepted() {
-        return accepted.sum();
+    /** Any thread may call this. It asks neither Kafka nor the cluster. */
+    public SourceStats stats() {
+        Feeds feeds = runningFeeds;
+        return new SourceStats(
+                tally.records(),
+                feeds == null ? 0 : feeds.losses(),
+                feeds == null ? 0 : feeds.assignedCount(),
+                outages.waitingFor(),
+                Duration.ofNanos(System.nanoTime() - lastRoundNanos));
     }
 
-    /** Returns how many dead letters this source has written. */
-    public long rejected() {
-        return rejected.sum();
+    /**
+     * Asks Kafka how far the group has come in every partition, those of other sources too. Partitions with no answer within
+     * seconds are left out. Any thread may call this, also while the source waits for the cluster.
+     */
+    public List<PartitionLag> lags() {
+        GroupOffsets offsets = groupOffsets;
+        return offsets == null ? List.of() : offsets.lags();
     }
 
     private Consumer<byte[], byte[]> newConsumer() {
@@ -149,17 +177,13 @@ public final class KafkaSource {
     private void settle(Feeds feeds) {
         for (Feed feed : feeds.all()) {
             for (Parcel parcel : List.copyOf(feed.parcels())) {
-                try {
-                    parcel.outcome()
-                            .filter(_ -> parcel == feed.parcels().getFirst())
-                            .ifPresent(outcome -> {
-                                feed.settle(outcome);
-                                accepted.add(outcome.accepted());
-                                rejected.add(outcome.rejected());
-                            });
-                } catch (RetriableException | WindlassException e) {
-                    tolerate(e);
-                }
+                parcel.outcome()
+                        .filter(_ -> parcel == feed.parcels().getFirst())
+                        .ifPresent(outcome -> {
+                            feed.settle(outcome);
+                            tally.count(outcome.accepted(), outcome.letters(), System.nanoTime());
+                        });
+                parcel.failure().ifPresent(this::tolerate);
             }
         }
     }
@@ -175,10 +199,16 @@ public final class KafkaSource {
         feeds.all().forEach(feed -> feed.parcels().forEach(parcel -> parcel.send(delivery, senders)));
     }
 
-    private static void tolerate(RuntimeException failure) {
-        if (failure instanceof WindlassException refusal && !PASSING.contains(refusal.status())) {
-            throw failure;
+    /** Notes a failure that will pass, and throws any other. */
+    private void tolerate(RuntimeException failure) {
+        String cause = String.valueOf(failure.getMessage());
+        switch (failure) {
+            case WindlassException refusal
+            when PASSING.contains(refusal.status()) -> outages.note(Dependency.CLUSTER, cause, System.nanoTime());
+            case RetriableException _ -> outages.note(Dependency.KAFKA, cause, System.nanoTime());
+            case RebalanceInProgressException _, CommitFailedException _ ->
+                LOG.debug("The group is changing: {}", cause);
+            default -> throw failure;
         }
-        LOG.info("Will try again: {}", failure.getMessage());
     }
 }

@@ -14,6 +14,7 @@ final class Leaders {
 
     private final Topics topics;
     private final Map<TopicPartition, Future<Position>> asked = new HashMap<>();
+    private final Set<TopicPartition> silent = new HashSet<>();
     private long askAtNanos = System.nanoTime();
 
     Leaders(Topics topics) {
@@ -24,12 +25,16 @@ final class Leaders {
     Map<TopicPartition, Integer> poll(Set<TopicPartition> partitions) {
         Map<TopicPartition, Integer> epochs = new HashMap<>();
         asked.keySet().retainAll(partitions);
+        silent.retainAll(partitions);
         for (TopicPartition partition : partitions) {
             Future<Position> end = asked.get(partition);
             if (end != null && end.isDone()) {
                 asked.remove(partition);
                 if (end.state() == Future.State.SUCCESS) {
                     epochs.put(partition, end.resultNow().epoch());
+                    silent.remove(partition);
+                } else {
+                    silent.add(partition);
                 }
             }
         }
@@ -40,5 +45,10 @@ final class Leaders {
             askAtNanos = System.nanoTime() + INTERVAL.toNanos();
         }
         return epochs;
+    }
+
+    /** Returns the partitions for which the last question got no answer. */
+    Set<TopicPartition> silent() {
+        return silent;
     }
 }

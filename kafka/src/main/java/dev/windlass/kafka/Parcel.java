@@ -13,6 +13,7 @@ final class Parcel {
     private final Bookmark.Intent intent;
     private final List<ConsumerRecord<byte[], byte[]>> records;
     private @Nullable Future<Delivery.Outcome> attempt;
+    private @Nullable RuntimeException failure;
 
     Parcel(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records) {
         this.intent = intent;
@@ -30,17 +31,24 @@ final class Parcel {
         }
     }
 
-    /** Returns the outcome if there is one by now. It throws why an attempt failed, once, and can then be sent again. */
+    /** Returns the outcome if there is one by now. An attempt that is found to have failed can be made again. */
     Optional<Delivery.Outcome> outcome() {
         Future<Delivery.Outcome> ended = attempt;
         if (ended == null || !ended.isDone()) {
             return Optional.empty();
         }
         if (ended.state() == Future.State.SUCCESS) {
+            failure = null;
             return Optional.of(ended.resultNow());
         }
         attempt = null;
         Throwable cause = ended.exceptionNow();
-        throw cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
+        failure = cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
+        return Optional.empty();
+    }
+
+    /** Returns why the last attempt that ended has failed, as of the last look at the outcome. */
+    Optional<RuntimeException> failure() {
+        return Optional.ofNullable(failure);
     }
 }

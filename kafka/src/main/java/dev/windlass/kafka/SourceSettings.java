@@ -2,11 +2,13 @@ package dev.windlass.kafka;
 
 import java.time.Duration;
 import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
  * What a {@link KafkaSource} reads, and how long it lets a window wait.
  *
  * @param kafka settings for Kafka's clients: at least {@code bootstrap.servers}
+ * @param start where a group that has no offsets starts: the earliest record, the end, or a timestamp
  * @param grace how far out of order the links of one partition may be
  * @param idleAfter how long a partition must have had nothing to read before it holds no window open
  * @param maxHold how long a window waits for a lagging partition once another has passed it
@@ -17,6 +19,7 @@ public record SourceSettings(
         String topic,
         String group,
         String deadLetterTopic,
+        OffsetSpec start,
         Duration grace,
         Duration idleAfter,
         Duration maxHold,

@@ -22,13 +22,20 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks the brokers about the topic as a whole, including partitions that other members of the group read. */
 final class Topics implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
+
     static final Duration END_OFFSET_PATIENCE = Duration.ofSeconds(1);
     static final Duration ANSWER_PATIENCE = Duration.ofSeconds(15);
 
@@ -52,10 +59,32 @@ final class Topics implements AutoCloseable {
             if (idOf(settings.deadLetterTopic()).isEmpty()) {
                 create(settings.deadLetterTopic());
             }
+            warnIfCompacted();
             return new Commits(settings.topic(), id, settings.group());
         } catch (ExecutionException e) {
             throw new KafkaException("Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e.getCause());
         }
+    }
+
+    /** Compaction leaves the same gaps in offsets as transactions do, so a reader cannot tell what it has missed. */
+    private void warnIfCompacted() throws InterruptedException {
+        try {
+            ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
+            if (admin.describeConfigs(List.of(topic)).all().get().values().stream()
+                    .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
+                    .anyMatch(
+                            policy -> policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))) {
+                LOG.warn(
+                        "Topic '{}' is compacted, so Kafka may remove links before they are read. Use cleanup.policy=delete",
+                        settings.topic());
+            }
+        } catch (ExecutionException _) {
+            // The source needs no right to read a topic's settings.
+        }
+    }
+
+    GroupOffsets groupOffsets() {
+        return new GroupOffsets(admin, this, settings);
     }
 
     /** Stops the source if its topic has been deleted, whether or not another has taken the name. */
@@ -64,11 +93,12 @@ final class Topics implements AutoCloseable {
             if (!idOf(commits.topic()).equals(Optional.of(commits.topicId()))) {
                 throw new KafkaException("Topic '" + commits.topic()
                         + "' was deleted, with any records that had not been delivered."
-                        + " Start the source again to read a new topic of that name from its start");
+                        + " Start the source again to read a new topic of that name");
             }
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RetriableException passing
-                    ? passing
+                    ? new TimeoutException(
+                            "No broker of " + settings.kafka().get("bootstrap.servers") + " answers", passing)
                     : new KafkaException("Cannot look up topic '" + commits.topic() + "'", e.getCause());
         }
     }
@@ -151,7 +181,7 @@ final class Topics implements AutoCloseable {
     }
 
     /** A partition that cannot be reached may hold anything. */
-    private static Optional<Position> reachable(Future<Position> end) throws InterruptedException {
+    static Optional<Position> reachable(Future<Position> end) throws InterruptedException {
         try {
             return Optional.of(end.get());
         } catch (ExecutionException e) {

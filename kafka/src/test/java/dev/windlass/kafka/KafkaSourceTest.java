@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,9 @@ class KafkaSourceTest extends SourceFixture {
                         "invalid " + topic + "/0/4 {\"src\": 1}",
                         "future " + topic + "/0/5 " + future);
         assertThat(cluster.accepted()).containsExactly("0", "1", "4");
+        assertThat(sources.getFirst().source().stats().records())
+                .isEqualTo(Map.of(
+                        "accepted", 3L, "invalid", 2L, "late", 1L, "future", 1L, "denied", 0L, "unconfirmed", 0L));
         assertThat(cluster.firstOpenWindow()).isEqualTo(5);
     }
 
@@ -226,6 +230,54 @@ class KafkaSourceTest extends SourceFixture {
 
         await(() -> committedOffsets() == 10);
         assertThat(cluster.accepted()).isEqualTo(ids(10));
+    }
+
+    @Test
+    void aGroupThatStartsAtTheEndDoesSoOnceAndReadsAllOfALaterPartition() throws Exception {
+        produce(0, 100, 105, 0);
+        from = OffsetSpec.latest();
+        readUpTo(5);
+
+        produce(0, 0, 3, 0);
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
+                .all()
+                .get();
+        produce(PARTITIONS, 3, 6, 0);
+        readUpTo(11);
+
+        assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(6));
+    }
+
+    @Test
+    void aGroupThatStartsAtATimeReadsFromEachPartitionsFirstRecordOfThatTime() throws Exception {
+        long now = System.currentTimeMillis();
+        producer.send(new ProducerRecord<>(topic, 0, now - 9, null, link(8, 0))).get();
+        producer.send(new ProducerRecord<>(topic, 0, now - 5, null, link(0, 0))).get();
+        producer.send(new ProducerRecord<>(topic, 0, now - 7, null, link(1, 0))).get();
+        producer.send(new ProducerRecord<>(topic, 1, now - 6, null, link(9, 0))).get();
+        from = OffsetSpec.forTimestamp(now - 5);
+
+        readUpTo(4);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(2));
+    }
+
+    @Test
+    void lagAndItsCauseShowWhileTheClusterRefuses() throws Exception {
+        produce(0, 0, 5, 0);
+        KafkaSource source = start(NEVER, NEVER).source();
+        await(() -> committedOffsets() == 5);
+        assertThat(source.stats().waitingFor()).isEmpty();
+
+        cluster.losesReply = () -> true;
+        produce(0, 5, 12, 0);
+        await(() -> !source.stats().waitingFor().isEmpty());
+
+        assertThat(source.stats().waitingFor()).containsExactly(SourceStats.Dependency.CLUSTER);
+        assertThat(source.stats().partitions()).isEqualTo(PARTITIONS);
+        assertThat(source.lags())
+                .containsExactlyInAnyOrder(
+                        new PartitionLag(0, 5, 12), new PartitionLag(1, 0, 0), new PartitionLag(2, 0, 0));
     }
 
     @Test

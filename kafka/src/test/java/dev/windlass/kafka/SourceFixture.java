@@ -18,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -60,6 +61,7 @@ abstract class SourceFixture {
     final List<Running> sources = new ArrayList<>();
     final Map<String, Object> kafka = new HashMap<>();
     String topic;
+    OffsetSpec from = OffsetSpec.earliest();
 
     record Running(KafkaSource source, FutureTask<Void> task) {
         void stop() throws Exception {
@@ -109,7 +111,8 @@ abstract class SourceFixture {
     }
 
     SourceSettings settings(Duration idleAfter, Duration maxHold) {
-        return new SourceSettings(kafka, topic, topic, topic + "-rejected", Duration.ZERO, idleAfter, maxHold, false);
+        return new SourceSettings(
+                kafka, topic, topic, topic + "-rejected", from, Duration.ZERO, idleAfter, maxHold, false);
     }
 
     Running start(Duration idleAfter, Duration maxHold) {

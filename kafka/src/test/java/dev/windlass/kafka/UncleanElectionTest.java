@@ -144,6 +144,7 @@ class UncleanElectionTest extends SourceFixture {
 
         await(() -> committedOffsets() == 410);
         assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(460));
+        assertThat(sources.getFirst().source().stats().losses()).isEqualTo(2);
     }
 
     private void produceLarge(int fromId, int toId) throws Exception {

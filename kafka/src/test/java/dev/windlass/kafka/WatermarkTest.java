@@ -8,6 +8,7 @@ import dev.windlass.kafka.Watermark.Sighting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.junit.jupiter.api.Test;
 
 /** Windows last 10 s, the grace is 1 s, a partition is idle after 5 s, and the longest hold is 60 s. */
@@ -90,6 +91,7 @@ class WatermarkTest {
                 "in",
                 "group",
                 "out",
+                OffsetSpec.earliest(),
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(5),
                 Duration.ofSeconds(60),

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Scrapes real nodes while they take links, publish and fail. */
 class MetricsIT {
-    private static final Pattern NAME = Pattern.compile("windlass_[a-z_]*[a-z]\\b");
+    /** The Kafka source's metrics have a test of their own. */
+    private static final Pattern NAME = Pattern.compile("windlass_(?!kafka_)[a-z_]*[a-z]\\b");
 
     @Test
     void metricsFollowTheCluster(@TempDir Path directory) throws IOException {

@@ -3,18 +3,23 @@ package dev.windlass.server.links;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.server.http.Json;
+import dev.windlass.server.links.LinkFields.Nested;
+import dev.windlass.server.links.LinkFields.Part;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** Reads one JSON object from each line. Lines are parsed apart, so that a bad one spoils one link only. */
 public final class JsonLinks {
+    private final LinkFields fields;
     private @Nullable AccountId src;
     private @Nullable AccountId dst;
     private @Nullable Long time;
     private String kind = "";
 
-    private JsonLinks() {}
+    private JsonLinks(LinkFields fields) {
+        this.fields = fields;
+    }
 
     static void readInto(byte[] body, int start, Batch batch) {
         int position = start;
@@ -28,7 +33,7 @@ public final class JsonLinks {
                 position++;
             }
             try {
-                Link.FORMAT.write(read(body, lineStart, position, null), batch.rows());
+                Link.FORMAT.write(read(body, lineStart, position, LinkFields.STANDARD, null), batch.rows());
             } catch (IllegalArgumentException e) {
                 batch.addInvalid(e);
             }
@@ -42,23 +47,21 @@ public final class JsonLinks {
      * @param defaultTime the time of a link that has none
      * @throws IllegalArgumentException if it is not a valid link, with a message that a user can be shown
      */
-    public static Link readOne(byte[] text, @Nullable Long defaultTime) {
-        return read(text, Encoding.textStart(text), text.length, defaultTime);
+    public static Link readOne(byte[] text, LinkFields fields, @Nullable Long defaultTime) {
+        return read(text, Encoding.textStart(text), text.length, fields, defaultTime);
     }
 
-    private static Link read(byte[] text, int start, int end, @Nullable Long defaultTime) {
-        JsonLinks fields = new JsonLinks();
-        Json.readObject(text, start, end - start, fields::readField);
-        return fields.link(defaultTime);
+    private static Link read(byte[] text, int start, int end, LinkFields fields, @Nullable Long defaultTime) {
+        JsonLinks parts = new JsonLinks(fields);
+        Json.readObject(text, start, end - start, (name, value) -> parts.readField(fields.root(), name, value));
+        return parts.link(defaultTime);
     }
 
-    private void readField(String name, JsonParser value) {
-        switch (name) {
-            case "src" -> src = JsonValues.account(name, value);
-            case "dst" -> dst = JsonValues.account(name, value);
-            case "time" -> time = value.currentToken() == JsonToken.VALUE_NULL ? null : JsonValues.time(name, value);
-            case "kind" -> kind = value.currentToken() == JsonToken.VALUE_NULL ? "" : JsonValues.text(name, value);
-            default -> {
+    private void readField(Nested object, String name, JsonParser value) {
+        switch (object.get(name)) {
+            case Part part -> readPart(part, value);
+            case Nested inner -> readObject(inner, value);
+            case null -> {
                 if (Deletions.isOperation(name) && value.currentToken() == JsonToken.VALUE_STRING) {
                     Deletions.refuse(value.getString());
                 }
@@ -66,14 +69,39 @@ public final class JsonLinks {
         }
     }
 
-    private Link link(@Nullable Long defaultTime) {
-        return new Link(
-                required("src", src), required("dst", dst), required("time", time == null ? defaultTime : time), kind);
+    /** Any other value than an object has none of the parts. */
+    private void readObject(Nested object, JsonParser value) {
+        if (value.currentToken() == JsonToken.START_OBJECT) {
+            for (String name = value.nextName(); name != null; name = value.nextName()) {
+                value.nextToken();
+                readField(object, name, value);
+                value.skipChildren();
+            }
+        }
     }
 
-    private static <T> T required(String name, @Nullable T value) {
+    private void readPart(Part part, JsonParser value) {
+        String name = fields.nameOf(part);
+        boolean isNull = value.currentToken() == JsonToken.VALUE_NULL;
+        switch (part) {
+            case SRC -> src = JsonValues.account(name, value);
+            case DST -> dst = JsonValues.account(name, value);
+            case TIME -> time = isNull ? null : JsonValues.time(name, value);
+            case KIND -> kind = isNull ? "" : JsonValues.text(name, value);
+        }
+    }
+
+    private Link link(@Nullable Long defaultTime) {
+        return new Link(
+                required(Part.SRC, src),
+                required(Part.DST, dst),
+                required(Part.TIME, time == null ? defaultTime : time),
+                kind);
+    }
+
+    private <T> T required(Part part, @Nullable T value) {
         if (value == null) {
-            throw new IllegalArgumentException(name + " is missing");
+            throw new IllegalArgumentException(fields.nameOf(part) + " is missing");
         }
         return value;
     }

@@ -1,13 +1,18 @@
 package dev.windlass.server.remote;
 
-import dev.windlass.client.Link;
+import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.KafkaSource;
 import dev.windlass.kafka.SourceSettings;
+import dev.windlass.kafka.SourceStats;
 import dev.windlass.server.CommandFailure;
-import dev.windlass.server.links.JsonLinks;
+import dev.windlass.server.metrics.KafkaMetrics;
+import dev.windlass.server.metrics.MetricsServer;
+import dev.windlass.server.text.Times;
 import java.io.IOException;
 import java.io.Reader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,9 +24,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -44,6 +51,16 @@ public final class KafkaCommand extends RemoteCommand {
 
     @Option(names = "--group", paramLabel = "G", description = "The consumer group. Default: windlass-TOPIC.")
     private @Nullable String group;
+
+    @Option(
+            names = "--from",
+            paramLabel = "WHERE",
+            description = "Where a group with no offsets starts: earliest, latest, or a record's timestamp such as"
+                    + " 2026-01-31T12:00:00Z. Default: earliest.")
+    private String from = "earliest";
+
+    @Mixin
+    private RecordFields fields;
 
     @Option(
             names = "--dead-letters",
@@ -83,22 +100,43 @@ public final class KafkaCommand extends RemoteCommand {
             description = "How long a window waits for a lagging partition. Default: 5m.")
     private Duration maxHold;
 
+    @Option(names = "--metrics-port", paramLabel = "P", description = "Serve GET /metrics for Prometheus on this port.")
+    private @Nullable Integer metricsPort;
+
+    @Option(names = "--metrics-bind", paramLabel = "ADDRESS", description = "Where to serve them. Default: 127.0.0.1.")
+    private String metricsHost = "127.0.0.1";
+
+    private String lastReport = "";
+
+    /** The source logs each cause of an outage once, in place of every attempt. */
+    @Override
+    ClientOptions adjust(ClientOptions options) {
+        return options.withOnRetry(_ -> {});
+    }
+
     @Override
     int run(WindlassClient client) throws InterruptedException {
         // Kafka's clients log every setting, and every failed attempt to connect.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
-        KafkaSource source = new KafkaSource(settings(), client, KafkaCommand::parse);
+        SourceSettings settings;
+        KafkaSource source;
+        try {
+            settings = settings();
+            source = new KafkaSource(settings, client, fields.parser());
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+        }
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         // Leaving the group properly hands the partitions on at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             source.stop();
             ended.completeOnTimeout(false, STOP_SECONDS, TimeUnit.SECONDS).join();
         }));
-        Runnable report = () -> err().println(source.accepted() + " accepted, " + source.rejected() + " dead letters");
-        try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-            var _ = timer.scheduleAtFixedRate(report, REPORT_SECONDS, REPORT_SECONDS, TimeUnit.SECONDS);
+        try (var _ = serveMetrics(source, settings);
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = timer.scheduleAtFixedRate(() -> report(source), REPORT_SECONDS, REPORT_SECONDS, TimeUnit.SECONDS);
             source.run();
-            report.run();
+            report(source);
             return 0;
         } catch (KafkaException e) {
             throw new CommandFailure(
@@ -110,15 +148,52 @@ public final class KafkaCommand extends RemoteCommand {
         }
     }
 
-    /** Reads a record with the code that reads a line over HTTP, so that the two can never differ in what they accept. */
-    static Link parse(byte[] value, @Nullable Long timestamp) {
-        var link = JsonLinks.readOne(value, timestamp);
-        // A batch that is sent again must have the same bytes, and those have no field for a missing kind.
-        return new Link(
-                link.src().toString(),
-                link.dst().toString(),
-                link.time(),
-                link.kind().isEmpty() ? null : link.kind());
+    /** Prints the totals if they have changed. */
+    private synchronized void report(KafkaSource source) {
+        SourceStats stats = source.stats();
+        String report = stats.accepted() + " accepted, " + stats.deadLetters() + " dead letters";
+        if (!report.equals(lastReport)) {
+            err().println(report);
+            lastReport = report;
+        }
+    }
+
+    private @Nullable MetricsServer serveMetrics(KafkaSource source, SourceSettings settings) {
+        if (metricsPort == null) {
+            return null;
+        }
+        try {
+            return new MetricsServer(
+                    new InetSocketAddress(InetAddress.getByName(metricsHost), metricsPort),
+                    new KafkaMetrics(topic, settings.group(), source::stats, source::lags));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new CommandFailure(
+                    "cannot serve metrics on " + metricsHost + ":" + metricsPort + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads the value of {@code --from}. */
+    static OffsetSpec startAt(String where) {
+        return switch (where) {
+            case "earliest" -> OffsetSpec.earliest();
+            case "latest" -> OffsetSpec.latest();
+            default -> OffsetSpec.forTimestamp(pastTime(where));
+        };
+    }
+
+    private static long pastTime(String text) {
+        String rule = "--from takes earliest, latest or a time in the past";
+        long time;
+        try {
+            time = Times.parseMillis(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(rule + ", and " + e.getMessage(), e);
+        }
+        // To Kafka, negative times stand for other places, such as the end.
+        if (time < 0 || time > System.currentTimeMillis()) {
+            throw new IllegalArgumentException(rule + ", not " + text);
+        }
+        return time;
     }
 
     private SourceSettings settings() {
@@ -137,14 +212,13 @@ public final class KafkaCommand extends RemoteCommand {
                     topic,
                     Objects.requireNonNullElse(group, "windlass-" + topic),
                     Objects.requireNonNullElse(deadLetterTopic, topic + "-rejected"),
+                    startAt(from),
                     grace,
                     idleAfter,
                     maxHold,
                     live);
         } catch (IOException e) {
             throw new CommandFailure("cannot read " + config + ": " + e, e);
-        } catch (IllegalArgumentException e) {
-            throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
     }
 }

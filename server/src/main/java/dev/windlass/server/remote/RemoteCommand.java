@@ -62,10 +62,15 @@ abstract class RemoteCommand implements Callable<Integer> {
                     .withLogin(Login.fromEnvironment())
                     .withPatience(patience)
                     .withOnRetry(this::noticeRetry);
-            return new WindlassClient(urls, options);
+            return new WindlassClient(urls, adjust(options));
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    /** Lets a command change the options of its client. */
+    ClientOptions adjust(ClientOptions options) {
+        return options;
     }
 
     final PrintWriter err() {

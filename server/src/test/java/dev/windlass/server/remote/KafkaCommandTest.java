@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.windlass.client.Link;
+import dev.windlass.kafka.LinkParser;
 import dev.windlass.server.links.Encoding;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 class KafkaCommandTest {
     private static final long TIMESTAMP = 5;
@@ -29,9 +33,50 @@ class KafkaCommandTest {
                 .isEqualTo(new Link("007", "0", TIMESTAMP));
         assertThat(parse("\ufeff{'src': 1, 'dst': 2}")).isEqualTo(new Link("1", "2", TIMESTAMP));
         assertThatIllegalArgumentException()
-                .isThrownBy(
-                        () -> KafkaCommand.parse(json("{'src': 1, 'dst': 2}").getBytes(UTF_8), null))
+                .isThrownBy(() -> parser().parse(json("{'src': 1, 'dst': 2}").getBytes(UTF_8), null))
                 .withMessage("time is missing");
+    }
+
+    @Test
+    void fieldsCanHaveOtherNamesAndLieInsideObjects() {
+        assertThat(parse(
+                        "{'src': 1, 'a.b': 2, 'after': {'more': {'to': 3}, 'to': 4, 'a/b': {'at': 9}}, 'kind': 'x', 'via': 'card'}",
+                        "--src=a.b",
+                        "--dst=/after/to",
+                        "--time=/after/a~1b/at",
+                        "--kind=via"))
+                .isEqualTo(new Link("2", "4", 9, "card"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'p': {'src': 1}, 'dst': 2, 'at': 0}             | /p/payer is missing
+            {'p': [{'payer': 1}], 'dst': 2, 'at': 0}         | /p/payer is missing
+            {'p': null, 'dst': 2, 'at': 0}                   | /p/payer is missing
+            {'p': {'payer': 1.5}, 'dst': 2, 'at': 0}         | /p/payer must be a string
+            {'p': {'payer': 1}, 'dst': 2, 'time': 0}         | at is missing
+            {'p': {'payer': 1, 'op': 'd'}, 'dst': 2, 'at': 0} | a deletion
+            {'p': {'payer': 1, 'payer': 3}, 'dst': 2, 'at': 0} | Duplicate
+            {'p': {'payer': 1                                | Malformed JSON
+            """)
+    void aFieldIsCalledByTheNameThatWasGiven(String value, String detail) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse(value, "--src=/p/payer", "--time=at"))
+                .withMessageContaining(detail);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--src=dst", "--src=/dst", "--src=/dst/id", "--kind=/src/kind"})
+    void fieldsThatOverlapAreRefused(String option) {
+        assertThatIllegalArgumentException().isThrownBy(() -> parser(option)).withMessageContaining("overlaps");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "2999-01-01T00:00:00Z", "newest", ""})
+    void aStartThatIsNoPlaceInThePastIsRefused(String where) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> KafkaCommand.startAt(where))
+                .withMessageStartingWith("--from takes earliest, latest or a time in the past");
     }
 
     @Test
@@ -46,7 +91,7 @@ class KafkaCommandTest {
                 Encoding.JSON_LINES.decode(value.clone()).invalid().getFirst().detail();
 
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> KafkaCommand.parse(value, TIMESTAMP))
+                .isThrownBy(() -> parser().parse(value, TIMESTAMP))
                 .withMessage(overHttp);
     }
 
@@ -72,8 +117,12 @@ class KafkaCommandTest {
         return Stream.concat(texts, Stream.of(overlongUtf8, utf16));
     }
 
-    private static Link parse(String value) {
-        return KafkaCommand.parse(json(value).getBytes(UTF_8), TIMESTAMP);
+    private static LinkParser parser(String... options) {
+        return CommandLine.populateCommand(new RecordFields(), options).parser();
+    }
+
+    private static Link parse(String value, String... options) {
+        return parser(options).parse(json(value).getBytes(UTF_8), TIMESTAMP);
     }
 
     private static String json(String singleQuoted) {

@@ -1,0 +1,123 @@
+package dev.windlass.kafka;
+
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The group's offsets in the whole topic, as one sees them from outside the group. For any thread. */
+record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
+
+    /** Three calls in a row must fit in the 10 s that Prometheus gives a scrape. */
+    private static final Duration LAG_PATIENCE = Duration.ofSeconds(2);
+
+    /**
+     * Gives a new group its first offsets, for all partitions at once. If each partition got its own when first read, one
+     * that is added later would lose its first records.
+     */
+    void start(Commits commits) throws InterruptedException {
+        if (settings.start() instanceof OffsetSpec.EarliestSpec) {
+            return;
+        }
+        try {
+            if (!committed(Topics.ANSWER_PATIENCE).isEmpty()) {
+                LOG.info("Group '{}' has offsets, and goes on from those", settings.group());
+                return;
+            }
+            Set<TopicPartition> partitions = partitions(Topics.ANSWER_PATIENCE);
+            // A partition with no record from that time on starts at its end, which must have been read first.
+            Map<TopicPartition, Long> offsets = offsets(partitions, OffsetSpec.latest());
+            offsets.putAll(offsets(partitions, settings.start()));
+            Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>();
+            Map<Integer, Long> byNumber = new TreeMap<>();
+            offsets.forEach((partition, offset) -> {
+                first.put(partition, commits.write(Bookmark.at(offset)));
+                byNumber.put(partition.partition(), offset);
+            });
+            admin.alterConsumerGroupOffsets(settings.group(), first).all().get();
+            LOG.warn(
+                    "Group '{}' had no offsets. It reads no record before these, by partition: {}",
+                    settings.group(),
+                    byNumber);
+        } catch (ExecutionException e) {
+            // This is Kafka's answer if the group has members, so another source has started it meanwhile.
+            if (!(e.getCause() instanceof UnknownMemberIdException)) {
+                throw new KafkaException(
+                        "Cannot set the first offsets of group '" + settings.group() + "'", e.getCause());
+            }
+        }
+    }
+
+    /** Returns the lag of each partition for which Kafka answers promptly. */
+    List<PartitionLag> lags() {
+        List<PartitionLag> lags = new ArrayList<>();
+        try {
+            Map<TopicPartition, Long> committed = committed(LAG_PATIENCE);
+            for (var end : topics.ends(partitions(LAG_PATIENCE), LAG_PATIENCE).entrySet()) {
+                TopicPartition partition = end.getKey();
+                Topics.reachable(end.getValue())
+                        .ifPresent(place -> lags.add(new PartitionLag(
+                                partition.partition(), committed.getOrDefault(partition, 0L), place.offset())));
+            }
+        } catch (ExecutionException | KafkaException _) {
+            // The source meets the same failure, and reports it.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return lags;
+    }
+
+    private Map<TopicPartition, Long> committed(Duration patience) throws InterruptedException, ExecutionException {
+        var options = new ListConsumerGroupOffsetsOptions().timeoutMs((int) patience.toMillis());
+        return admin
+                .listConsumerGroupOffsets(settings.group(), options)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .entrySet()
+                .stream()
+                .filter(commit -> commit.getKey().topic().equals(settings.topic()) && commit.getValue() != null)
+                .collect(toMap(Map.Entry::getKey, commit -> commit.getValue().offset()));
+    }
+
+    private Set<TopicPartition> partitions(Duration patience) throws InterruptedException, ExecutionException {
+        var options = new DescribeTopicsOptions().timeoutMs((int) patience.toMillis());
+        return admin.describeTopics(List.of(settings.topic()), options).allTopicNames().get().values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(info -> new TopicPartition(settings.topic(), info.partition()))
+                .collect(toSet());
+    }
+
+    /** The end is taken to be before any open transaction, so that none is read in part. */
+    private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec place)
+            throws InterruptedException, ExecutionException {
+        var places = partitions.stream().collect(toMap(partition -> partition, _ -> place));
+        return admin
+                .listOffsets(places, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                .all()
+                .get()
+                .entrySet()
+                .stream()
+                .filter(found -> found.getValue().offset() >= 0)
+                .collect(toMap(Map.Entry::getKey, found -> found.getValue().offset(), Math::max, HashMap::new));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.windlass.kafka;
+
+import dev.windlass.kafka.SourceStats.Dependency;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+
+/** Logs each cause of an outage once, however often the source tries again, and one line when the outage is over. */
+final class Outages {
+    /** Failures with shorter breaks between them are one outage. */
+    static final Duration CALM = Duration.ofSeconds(10);
+
+    private static final int MAX_CAUSES = 10;
+
+    private static final class Outage {
+        final Set<String> causes = new HashSet<>();
+        final long startNanos;
+        long lastNanos;
+
+        Outage(long startNanos) {
+            this.startNanos = startNanos;
+        }
+    }
+
+    private final Logger log;
+    private final Map<Dependency, Outage> current = new ConcurrentHashMap<>();
+
+    Outages(Logger log) {
+        this.log = log;
+    }
+
+    /** Notes that something is failing now. Causes that differ only in their numbers are the same. */
+    void note(Dependency dependency, String cause, long nowNanos) {
+        Outage outage = current.computeIfAbsent(dependency, _ -> new Outage(nowNanos));
+        outage.lastNanos = nowNanos;
+        if (outage.causes.size() < MAX_CAUSES && outage.causes.add(LogText.withoutNumbers(cause))) {
+            log.warn("Waiting for {}: {}", nameOf(dependency), cause);
+        }
+    }
+
+    /** Ends the outages that have not been noted for a while. Call it only when all that they held up was tried again. */
+    void endCalmOnes(long nowNanos) {
+        current.forEach((dependency, outage) -> {
+            if (nowNanos - outage.lastNanos >= CALM.toNanos()) {
+                current.remove(dependency);
+                long seconds =
+                        Duration.ofNanos(outage.lastNanos - outage.startNanos).toSeconds();
+                log.info("No longer waiting for {}, {} s after the first warning", nameOf(dependency), seconds);
+            }
+        });
+    }
+
+    /** Any thread may call this. */
+    Set<Dependency> waitingFor() {
+        return Set.copyOf(current.keySet());
+    }
+
+    private static String nameOf(Dependency dependency) {
+        return switch (dependency) {
+            case CLUSTER -> "the cluster";
+            case KAFKA -> "Kafka";
+        };
+    }
+}

@@ -1,0 +1,92 @@
+# Tests of deploy/alerts.yml, for "promtool test rules". AlertRulesTest runs them where promtool is installed.
+rule_files: [../../../../deploy/alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: a healthy source with a steady backlog and some denied links fires nothing
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x40'}
+      - {series: 'windlass_links_total{verdict="accepted"}', values: '0+1000x40'}
+      - {series: 'up{job="windlass-kafka", instance="a"}', values: '1x40'}
+      - {series: 'windlass_kafka_assigned_partitions{topic="t", instance="a"}', values: '1x40'}
+      - {series: 'windlass_kafka_assigned_partitions{topic="t", instance="spare"}', values: '0x40'}
+      - {series: 'windlass_kafka_committed_offset{topic="t", partition="0"}', values: '0+1000x40'}
+      - {series: 'windlass_kafka_lag_records{topic="t", partition="0"}', values: '900x40'}
+      - {series: 'windlass_kafka_records_total{topic="t", verdict="accepted"}', values: '0+1000x40'}
+      - {series: 'windlass_kafka_records_total{topic="t", verdict="denied"}', values: '0+500x40'}
+      - {series: 'windlass_kafka_records_total{topic="t", verdict="invalid"}', values: '0x40'}
+      - {series: 'windlass_kafka_log_losses_total{topic="t"}', values: '0x40'}
+      - {series: 'windlass_kafka_waiting{topic="t", instance="a", dependency="kafka"}', values: '0x40'}
+      - {series: 'windlass_kafka_stalled_seconds{topic="t", instance="a"}', values: '0.1x40'}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
+
+  - name: a new cluster with no links and no source fires nothing
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x40'}
+      - {series: 'windlass_links_total{verdict="accepted"}', values: '0x40'}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[20m])', eval_time: 20m, exp_samples: []}
+
+  - name: a producer renames a field after five minutes
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x40'}
+      - {series: 'windlass_links_total{verdict="accepted"}', values: '0+1000x10 10000x30'}
+      - {series: 'windlass_kafka_records_total{topic="t", verdict="accepted"}', values: '0+1000x10 10000x30'}
+      - {series: 'windlass_kafka_records_total{topic="t", verdict="invalid"}', values: '0x10 1000+1000x30'}
+    promql_expr_test:
+      - expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="WindlassKafkaDeadLetters"}', value: 1}
+          - {labels: '{alertname="WindlassKafkaManyDeadLetters"}', value: 1}
+          - {labels: '{alertname="WindlassNoLinksArriving"}', value: 1}
+
+  - name: dead letters and a loss from before the first scrape fire, and then pass
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x140'}
+      - {series: 'windlass_kafka_records_total{topic="t", verdict="invalid"}', values: '30000x140'}
+      - {series: 'windlass_kafka_log_losses_total{topic="t"}', values: '1x140'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="WindlassKafkaDeadLetters"}', value: 1}
+          - {labels: '{alertname="WindlassKafkaLostRecords"}', value: 1}
+      - {expr: *firing, eval_time: 65m, exp_samples: []}
+
+  - name: a source that waits for the cluster lags, and is not called stalled
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'windlass_kafka_committed_offset{topic="t", partition="0"}', values: '50x20'}
+      - {series: 'windlass_kafka_lag_records{topic="t", partition="0"}', values: '0+1000x20'}
+      - {series: 'windlass_kafka_waiting{topic="t", instance="a", dependency="cluster"}', values: '1x20'}
+      - {series: 'windlass_kafka_waiting{topic="t", instance="a", dependency="kafka"}', values: '0x20'}
+      - {series: 'windlass_kafka_stalled_seconds{topic="t", instance="a"}', values: '0+30x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="WindlassKafkaLagging"}', value: 1}
+          - {labels: '{alertname="WindlassKafkaSourceWaiting"}', value: 1}
+
+  - name: one source hangs, and the only source of another topic dies
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'windlass_kafka_waiting{topic="t", instance="a", dependency="cluster"}', values: '0x20'}
+      - {series: 'windlass_kafka_stalled_seconds{topic="t", instance="a"}', values: '0+30x20'}
+      - {series: 'windlass_kafka_assigned_partitions{topic="t", instance="a"}', values: '4x20'}
+      - {series: 'up{job="windlass-kafka", instance="b"}', values: '1 1 0x18'}
+      - {series: 'windlass_kafka_assigned_partitions{topic="u", instance="b"}', values: '4 4 stale'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="WindlassKafkaSourceDown"}', value: 1}
+          - {labels: '{alertname="WindlassKafkaSourceStalled"}', value: 1}
+          - {labels: '{alertname="WindlassKafkaTopicUnread"}', value: 1}
