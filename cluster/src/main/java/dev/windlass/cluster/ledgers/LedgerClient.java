@@ -31,7 +31,7 @@ import org.apache.commons.lang3.reflect.FieldUtils;
 /** BookKeeper's client, narrowed to what the store does with it. */
 final class LedgerClient implements AutoCloseable {
     private static final int BATCH_ENTRIES = 4_096;
-    private static final int BATCH_BYTES = 3 << 20;
+    static final int BATCH_BYTES = 3 << 20;
     private static final Method READ_BATCH = batchReadMethod();
 
     /** Bounds the memory that copying takes. */
@@ -118,19 +118,19 @@ final class LedgerClient implements AutoCloseable {
                 .thenCompose(ledger -> CompletableFuture.allOf(
                         LedgerRecords.finishedFragments(ledger.getLedgerMetadata(), node).stream()
                                 .filter(fragment -> fragment.first() < fragment.end())
-                                .map(fragment -> readSome(ledger, fragment.end() - 1, fragment.end()))
+                                .map(fragment -> readSome(ledger, fragment.end() - 1, fragment.end(), BATCH_BYTES))
                                 .toArray(CompletableFuture<?>[]::new)));
     }
 
     /**
-     * Reads at least one of the entries from {@code first} up to {@code end}, which must all be confirmed, and at most
-     * {@link #BATCH_BYTES}.
+     * Reads at least one of the entries from {@code first} up to {@code end}, which must all be confirmed. Further
+     * ones come only within {@code maxBytes} and {@link #BATCH_BYTES}.
      */
-    CompletableFuture<List<Entry>> readSome(ReadHandle ledger, long first, long end) {
+    CompletableFuture<List<Entry>> readSome(ReadHandle ledger, long first, long end, int maxBytes) {
         // One bookie answers the whole batch, and only entries of the same fragment are known to be on it.
         Long nextFragment = ledger.getLedgerMetadata().getAllEnsembles().higherKey(first);
         long count = Math.min(nextFragment == null ? end : Math.min(end, nextFragment), first + BATCH_ENTRIES) - first;
-        return readBatch(ledger, first, (int) count)
+        return readBatch(ledger, first, (int) count, Math.clamp(maxBytes, 1, BATCH_BYTES))
                 .thenApply(LedgerClient::copyAndFree)
                 .exceptionallyCompose(failure -> soleCopies.explainRead(ledger.getLedgerMetadata(), first, failure));
     }
@@ -142,7 +142,7 @@ final class LedgerClient implements AutoCloseable {
         while (next < end) {
             batchesInFlight.acquire();
             try {
-                List<Entry> batch = Futures.await(readSome(ledger, next, end));
+                List<Entry> batch = Futures.await(readSome(ledger, next, end, BATCH_BYTES));
                 Futures.await(CompletableFuture.allOf(batch.stream()
                         .map(entry -> store(toNode, ledgerId, entry))
                         .toArray(CompletableFuture<?>[]::new)));
@@ -243,10 +243,10 @@ final class LedgerClient implements AutoCloseable {
      * at once, whatever their size.
      */
     @SuppressWarnings("unchecked") // As the method declares it.
-    private static CompletableFuture<LedgerEntries> readBatch(ReadHandle ledger, long first, int count) {
+    private static CompletableFuture<LedgerEntries> readBatch(ReadHandle ledger, long first, int count, long maxBytes) {
         try {
             return (CompletableFuture<LedgerEntries>)
-                    READ_BATCH.invoke(ledger, first, count, (long) BATCH_BYTES, /* isRecoveryRead */ false);
+                    READ_BATCH.invoke(ledger, first, count, maxBytes, /* isRecoveryRead */ false);
         } catch (ReflectiveOperationException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -55,30 +55,45 @@ class LedgerReader implements Ledgers.Reader {
     @Override
     public CompletableFuture<List<byte[]>> read(int from, int to) {
         if (from < 0 || from > to || to > size()) {
-            return failedFuture(new IndexOutOfBoundsException(
-                    "Entries %d to %d are not among the %d of ledger %d".formatted(from, to, size(), id())));
+            return outOfRange(from, to);
         }
         return readRest(new ArrayList<>(to - from), from + (long) Entries.FIRST_ENTRY_ID, to - from);
+    }
+
+    /** Unlike the default, this fetches no more than it returns. */
+    @Override
+    public CompletableFuture<List<byte[]>> readSome(int from, int to, int maxBytes) {
+        if (from < 0 || from >= to || to > size()) {
+            return outOfRange(from, to);
+        }
+        return fetch(from + (long) Entries.FIRST_ENTRY_ID, to + (long) Entries.FIRST_ENTRY_ID, maxBytes)
+                .thenApply(batch -> batch.stream().map(Entry::data).toList());
     }
 
     @Override
     public void close() {}
 
+    private CompletableFuture<List<byte[]>> outOfRange(int from, int to) {
+        return failedFuture(new IndexOutOfBoundsException(
+                "Entries %d to %d are not among the %d of ledger %d".formatted(from, to, size(), id())));
+    }
+
     private CompletableFuture<List<byte[]>> readRest(List<byte[]> entries, long firstId, int count) {
         if (entries.size() == count) {
             return completedFuture(entries);
         }
-        return readSome(firstId + entries.size(), firstId + count).thenCompose(batch -> {
-            batch.forEach(entry -> entries.add(entry.data()));
-            return readRest(entries, firstId, count);
-        });
+        return fetch(firstId + entries.size(), firstId + count, LedgerClient.BATCH_BYTES)
+                .thenCompose(batch -> {
+                    batch.forEach(entry -> entries.add(entry.data()));
+                    return readRest(entries, firstId, count);
+                });
     }
 
-    private CompletableFuture<List<Entry>> readSome(long first, long end) {
-        return client.readSome(latest, first, end)
+    private CompletableFuture<List<Entry>> fetch(long first, long end, int maxBytes) {
+        return client.readSome(latest, first, end, maxBytes)
                 .exceptionallyCompose(_ -> client.open(id()).thenCompose(reopened -> {
                     latest = reopened;
-                    return client.readSome(reopened, first, end);
+                    return client.readSome(reopened, first, end, maxBytes);
                 }));
     }
 }

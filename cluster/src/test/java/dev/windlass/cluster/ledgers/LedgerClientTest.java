@@ -27,11 +27,24 @@ class LedgerClientTest {
             ReadHandle ledger = client.open(writer.id()).join();
 
             cluster.stop(0);
-            assertThatThrownBy(client.readSome(ledger, 1, ENTRIES)::join)
+            assertThatThrownBy(client.readSome(ledger, 1, ENTRIES, Integer.MAX_VALUE)::join)
                     .hasCauseInstanceOf(BKException.BKBookieHandleNotAvailableException.class);
             cluster.start(0);
 
-            assertThat(client.readSome(ledger, 1, ENTRIES).join()).hasSize(2);
+            assertThat(client.readSome(ledger, 1, ENTRIES, Integer.MAX_VALUE).join())
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void aReadWithALimitStopsAtTheEntryThatWouldPassIt(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
+            Ledgers.Writer ledger = cluster.node(0).create(Samples.OWNER).join();
+            IntStream.of(10, 20, 500_000, 30)
+                    .forEach(bytes -> ledger.append(new byte[bytes]).join());
+
+            assertThat(ledger.readSome(0, 4, 100_000).join()).containsExactly(new byte[10], new byte[20]);
+            assertThat(ledger.readSome(2, 4, 100_000).join()).containsExactly(new byte[500_000]);
         }
     }
 }

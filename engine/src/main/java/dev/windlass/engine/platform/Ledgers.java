@@ -72,6 +72,20 @@ public interface Ledgers {
         /** Reads the entries from {@code from} up to, but not including, {@code to}. Damaged bytes never come back. */
         CompletableFuture<List<byte[]>> read(int from, int to);
 
+        /** Reads the first entry of a range that is not empty, and perhaps further ones, while all fit in {@code maxBytes}. */
+        default CompletableFuture<List<byte[]>> readSome(int from, int to, int maxBytes) {
+            return read(from, to).thenApply(entries -> {
+                int count = 1;
+                for (long bytes = entries.getFirst().length; count < entries.size(); count++) {
+                    bytes += entries.get(count).length;
+                    if (bytes > maxBytes) {
+                        break;
+                    }
+                }
+                return entries.subList(0, count);
+            });
+        }
+
         /** Frees this handle. Closing a writer seals the ledger, and its unconfirmed appends may go either way. */
         void close();
     }
