@@ -105,18 +105,19 @@ final class Feeds implements ConsumerRebalanceListener {
 
     /** Fetches what arrives within a moment, until each feed has enough for another batch. */
     void fetch() throws InterruptedException {
-        admitAssigned();
-        retireSpent();
-        followLeaders();
+        // The poll comes first, since the other steps can fail until it has brought this member back into its group.
         try {
             poll();
         } catch (NoOffsetForPartitionException _) {
-            // The poll brought a partition that has no commit, and the next call admits it.
+            // The poll brought a partition that has no commit, and that is admitted below.
         } catch (OffsetOutOfRangeException refusal) {
             refusal.offsetOutOfRangePartitions().keySet().stream()
                     .filter(assigned::contains)
                     .forEach(this::end);
         }
+        admitAssigned();
+        retireSpent();
+        followLeaders();
     }
 
     private void poll() {

@@ -21,6 +21,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.StaleMemberEpochException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +118,7 @@ public final class KafkaSource {
     private void tolerating(Closer closer, Step step) throws InterruptedException {
         try {
             step.run();
-        } catch (RetriableException | RebalanceInProgressException | CommitFailedException | WindlassException e) {
+        } catch (KafkaException | WindlassException e) {
             tolerate(e);
             closer.noteOutage();
         }
@@ -206,8 +208,10 @@ public final class KafkaSource {
             case WindlassException refusal
             when PASSING.contains(refusal.status()) -> outages.note(Dependency.CLUSTER, cause, System.nanoTime());
             case RetriableException _ -> outages.note(Dependency.KAFKA, cause, System.nanoTime());
-            case RebalanceInProgressException _, CommitFailedException _ ->
-                LOG.debug("The group is changing: {}", cause);
+            case RebalanceInProgressException _,
+                    CommitFailedException _,
+                    UnknownMemberIdException _,
+                    StaleMemberEpochException _ -> LOG.debug("The group is changing: {}", cause);
             default -> throw failure;
         }
     }

@@ -4,6 +4,7 @@ import dev.windlass.kafka.SourceStats.Dependency;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -18,7 +19,9 @@ final class Outages {
     private static final class Outage {
         final Set<String> causes = new HashSet<>();
         final long startNanos;
-        long lastNanos;
+
+        /** When the failures stopped, unless they go on. */
+        OptionalLong calmSinceNanos = OptionalLong.empty();
 
         Outage(long startNanos) {
             this.startNanos = startNanos;
@@ -35,7 +38,7 @@ final class Outages {
     /** Notes that something is failing now. Causes that differ only in their numbers are the same. */
     void note(Dependency dependency, String cause, long nowNanos) {
         Outage outage = current.computeIfAbsent(dependency, _ -> new Outage(nowNanos));
-        outage.lastNanos = nowNanos;
+        outage.calmSinceNanos = OptionalLong.empty();
         if (outage.causes.size() < MAX_CAUSES && outage.causes.add(LogText.withoutNumbers(cause))) {
             log.warn("Waiting for {}: {}", nameOf(dependency), cause);
         }
@@ -44,10 +47,11 @@ final class Outages {
     /** Ends the outages that have not been noted for a while. Call it only when all that they held up was tried again. */
     void endCalmOnes(long nowNanos) {
         current.forEach((dependency, outage) -> {
-            if (nowNanos - outage.lastNanos >= CALM.toNanos()) {
+            long calmSince = outage.calmSinceNanos.orElse(nowNanos);
+            outage.calmSinceNanos = OptionalLong.of(calmSince);
+            if (nowNanos - calmSince >= CALM.toNanos()) {
                 current.remove(dependency);
-                long seconds =
-                        Duration.ofNanos(outage.lastNanos - outage.startNanos).toSeconds();
+                long seconds = Duration.ofNanos(calmSince - outage.startNanos).toSeconds();
                 log.info("No longer waiting for {}, {} s after the first warning", nameOf(dependency), seconds);
             }
         });

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,24 @@ class KafkaSourceTest extends SourceFixture {
         await(() -> committedOffsets() == total && cluster.firstOpenWindow() >= total / ModelCluster.WINDOW_MILLIS - 1);
         assertThat(cluster.accepted().stream().sorted().toList())
                 .isEqualTo(ids(links).stream().sorted().toList());
+    }
+
+    /** The group does this to a source that has been paused. The source's next call may come before it has heard. */
+    @Test
+    void aSourceThatIsPutOutOfItsGroupJoinsAgain() throws Exception {
+        start(NEVER, NEVER);
+        for (int round = 1; round <= 8; round++) {
+            long links = round;
+            produce(0, round - 1, round, 0);
+            await(() -> committedOffsets() == links);
+            admin.removeMembersFromConsumerGroup(topic, new RemoveMembersFromConsumerGroupOptions())
+                    .all()
+                    .get();
+        }
+        produce(0, 8, 9, 0);
+
+        await(() -> committedOffsets() == 9);
+        assertThat(cluster.accepted()).isEqualTo(ids(9));
     }
 
     @Test

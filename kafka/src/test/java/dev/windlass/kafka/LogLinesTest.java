@@ -27,9 +27,9 @@ class LogLinesTest {
     void anOutageHasALineForEachCauseAndOneForItsEnd() {
         Outages outages = new Outages(log);
         for (int second = 0; second <= 1_000; second += 5) {
-            outages.endCalmOnes(at(second));
             outages.note(
                     CLUSTER, second < 100 ? "no node answers" : "node 2 is at " + second + "% of its disk", at(second));
+            outages.endCalmOnes(at(second));
         }
         outages.note(KAFKA, "no broker answers", at(1_005));
         assertThat(outages.waitingFor()).containsExactlyInAnyOrder(CLUSTER, KAFKA);
