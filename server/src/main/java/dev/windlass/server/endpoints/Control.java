@@ -10,6 +10,7 @@ import dev.windlass.engine.budget.Resource;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.User;
 import dev.windlass.server.links.JsonValues;
 import dev.windlass.server.metrics.Metrics;
 import java.io.IOException;
@@ -47,6 +48,8 @@ record Control(Backend backend) {
             @Nullable Integer coordinator,
             long epoch,
             int node,
+            long time,
+            User user,
             long heapUsedBytes,
             long heapMaxBytes,
             List<Member> nodes) {}
@@ -94,6 +97,8 @@ record Control(Backend backend) {
                 cluster.coordinator(),
                 cluster.epoch(),
                 backend.node().id(),
+                System.currentTimeMillis(),
+                call.user(),
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),
                 cluster.nodes().stream().flatMap(this::member).toList()));

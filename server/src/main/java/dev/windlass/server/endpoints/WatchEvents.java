@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ final class WatchEvents {
             long size,
             @Nullable AccountId previousLabel,
             long previousSize) {}
+
+    /** The windows in which an account is on the list: from one up to, but not including, another. */
+    private record Stay(String account, long from, long until) {}
 
     private final Backend backend;
     private final Call call;
@@ -60,10 +64,13 @@ final class WatchEvents {
         // Read after the search, which passes over expired windows without a word.
         long oldestKept = backend.oldestKept(latest());
         // Read after the windows, so that it has every account that was added before they were published.
-        List<Watched> watched = readList();
+        List<Stay> watched = readList();
 
-        long firstWatched =
-                watched.stream().mapToLong(Watched::fromWindow).min().orElse(Long.MAX_VALUE);
+        long firstWatched = watched.stream()
+                .filter(stay -> stay.until() > from)
+                .mapToLong(Stay::from)
+                .min()
+                .orElse(Long.MAX_VALUE);
         long firstOwed = Math.max(from, firstWatched);
         if (oldestKept > 0 && firstOwed <= oldestKept) {
             events.gap(firstOwed, oldestKept);
@@ -84,11 +91,13 @@ final class WatchEvents {
         return next;
     }
 
-    private void sendChanges(long window, List<Watched> watched, EventStream events) throws IOException {
+    private void sendChanges(long window, List<Stay> watched, EventStream events) throws IOException {
         AccountIds accounts = new AccountIds();
         watched.stream()
-                .filter(entry -> entry.fromWindow() <= window)
-                .forEach(entry -> accounts.add(AccountId.parse(entry.account())));
+                .filter(stay -> stay.from() <= window && window < stay.until())
+                .map(Stay::account)
+                .distinct()
+                .forEach(account -> accounts.add(AccountId.parse(account)));
         List<Change> changes = accounts.size() == 0 ? List.of() : changesIn(window, accounts);
         if (changes.isEmpty()) {
             events.progress(window);
@@ -131,13 +140,15 @@ final class WatchEvents {
         return backend.engine().latestWindow().orElse(-1);
     }
 
-    private List<Watched> readList() {
-        List<Watched> watched = backend.services()
-                .watchlists()
-                .read()
-                .find(name)
-                .orElseThrow(() -> Watching.unknown(name))
-                .accounts();
+    private List<Stay> readList() {
+        Watchlists.All all = backend.services().watchlists().read();
+        List<Watched> present =
+                all.find(name).orElseThrow(() -> Watching.unknown(name)).accounts();
+        List<Stay> watched = Stream.concat(
+                        present.stream().map(entry -> new Stay(entry.account(), entry.fromWindow(), Long.MAX_VALUE)),
+                        all.removedFrom(name).stream()
+                                .map(entry -> new Stay(entry.account(), entry.fromWindow(), entry.untilWindow())))
+                .toList();
         if (watched.size() > reservedAccounts) {
             call.room().take((long) (watched.size() - reservedAccounts) * BYTES_PER_ACCOUNT);
             reservedAccounts = watched.size();

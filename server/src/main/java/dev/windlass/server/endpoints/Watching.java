@@ -57,7 +57,8 @@ record Watching(Backend backend) {
 
     void remove(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
-        reply.json(Content.of(name, watchlists().remove(call.user(), name, accountsToChange(call))));
+        Set<AccountId> accounts = accountsToChange(call);
+        reply.json(Content.of(name, watchlists().remove(call.user(), name, accounts, backend.firstUnpublished())));
     }
 
     /** The reply names no account, since the role admin alone does not read them. */

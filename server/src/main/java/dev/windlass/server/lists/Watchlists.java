@@ -5,6 +5,7 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.http.User;
 import dev.windlass.server.text.Excerpts;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,6 +25,9 @@ public final class Watchlists {
     public static final int MAX_LISTS = 1_000;
     public static final int MAX_ACCOUNTS = 10_000;
 
+    /** How many removals each list remembers. */
+    static final int MAX_REMOVED = 1_000;
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,64}");
     private static final StoredFormat<All> FORMAT =
             new StoredFormat<>("record of all watchlists", All.class, "Watchlists");
@@ -33,6 +38,9 @@ public final class Watchlists {
     /** An account that is watched from a window on. Part of the stored format. */
     public record Watched(String account, long fromWindow) {}
 
+    /** An account that was on a list from one window up to, but not including, another. Part of the stored format. */
+    public record Removed(String list, String account, long fromWindow, long untilWindow) {}
+
     /** The name of the token that a list belongs to. Part of the stored format. */
     public record Owner(String list, String token) {}
 
@@ -40,9 +48,18 @@ public final class Watchlists {
      * The lists at one moment, in the order of their names. Part of the stored format.
      *
      * @param owners apart from the lists, so that those which have none take no more room than in format 1
+     * @param removed oldest first. They serve only to read earlier windows again, which a backup does not hold.
      */
-    public record All(List<Watchlist> lists, List<Owner> owners) {
+    public record All(List<Watchlist> lists, List<Owner> owners, List<Removed> removed) {
         public static final All NONE = new All(List.of(), List.of());
+
+        public All(List<Watchlist> lists, List<Owner> owners) {
+            this(lists, owners, List.of());
+        }
+
+        public List<Removed> removedFrom(String name) {
+            return removed.stream().filter(entry -> entry.list().equals(name)).toList();
+        }
 
         public Optional<Watchlist> find(String name) {
             return lists.stream().filter(list -> list.name().equals(name)).findFirst();
@@ -65,13 +82,28 @@ public final class Watchlists {
                             .toList(),
                     Stream.concat(others.owners.stream(), owner.map(token -> new Owner(list.name(), token)).stream())
                             .sorted(Comparator.comparing(Owner::list))
-                            .toList());
+                            .toList(),
+                    removed);
+        }
+
+        private All withRemoved(String name, List<Removed> more) {
+            List<Removed> all =
+                    Stream.concat(removedFrom(name).stream(), more.stream()).toList();
+            Stream<Removed> newest = all.stream().skip(Math.max(0, all.size() - MAX_REMOVED));
+            return more.isEmpty()
+                    ? this
+                    : new All(
+                            lists,
+                            owners,
+                            Stream.concat(without(name).removed.stream(), newest)
+                                    .toList());
         }
 
         private All without(String name) {
             return new All(
                     lists.stream().filter(list -> !list.name().equals(name)).toList(),
-                    owners.stream().filter(owner -> !owner.list().equals(name)).toList());
+                    owners.stream().filter(owner -> !owner.list().equals(name)).toList(),
+                    removed.stream().filter(entry -> !entry.list().equals(name)).toList());
         }
 
         private void requireOwner(String name, User user) {
@@ -119,7 +151,7 @@ public final class Watchlists {
      * loses nothing. An account that is on it already keeps its first window.
      */
     public All add(User user, String name, Set<AccountId> accounts, long fromWindow) {
-        return value.update(all -> {
+        return update(all -> {
             Optional<Watchlist> found = all.find(name);
             if (all.ownerOf(name).isPresent()) {
                 all.requireOwner(name, user);
@@ -134,11 +166,19 @@ public final class Watchlists {
         });
     }
 
-    public All remove(User user, String name, Set<AccountId> accounts) {
+    /** Remembers when the accounts were watched, so that their changes before {@code untilWindow} can still be read. */
+    public All remove(User user, String name, Set<AccountId> accounts, long untilWindow) {
         return changeIfPresent(user, name, (all, list) -> {
             Map<String, Watched> watched = byAccount(list.accounts());
-            accounts.forEach(id -> watched.remove(id.toString()));
-            return all.with(new Watchlist(name, List.copyOf(watched.values())), all.ownerOf(name));
+            List<Removed> removed = new ArrayList<>();
+            for (AccountId id : accounts) {
+                Watched entry = watched.remove(id.toString());
+                if (entry != null && entry.fromWindow() < untilWindow) {
+                    removed.add(new Removed(name, entry.account(), entry.fromWindow(), untilWindow));
+                }
+            }
+            return all.with(new Watchlist(name, List.copyOf(watched.values())), all.ownerOf(name))
+                    .withRemoved(name, removed);
         });
     }
 
@@ -152,7 +192,7 @@ public final class Watchlists {
 
     /** Stores whole lists with their owners, in place of any with the same names. */
     public void putAll(All added) {
-        var _ = value.update(stored -> {
+        var _ = update(stored -> {
             All all = stored;
             for (Watchlist list : added.lists()) {
                 all = all.with(list, added.ownerOf(list.name()));
@@ -162,12 +202,24 @@ public final class Watchlists {
     }
 
     private All changeIfPresent(User user, String name, BiFunction<All, Watchlist, All> change) {
-        return value.update(all -> all.find(name)
+        return update(all -> all.find(name)
                 .map(list -> {
                     all.requireOwner(name, user);
                     return change.apply(all, list);
                 })
                 .orElse(all));
+    }
+
+    /** Removed accounts give way to watched ones, so removing always makes room. */
+    private All update(UnaryOperator<All> change) {
+        try {
+            return value.update(change);
+        } catch (ListFullException _) {
+            return value.update(all -> {
+                All changed = change.apply(all);
+                return new All(changed.lists(), changed.owners());
+            });
+        }
     }
 
     private static Map<String, Watched> byAccount(List<Watched> accounts) {

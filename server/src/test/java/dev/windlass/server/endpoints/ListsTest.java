@@ -133,6 +133,23 @@ class ListsTest extends ServedInMemory {
     }
 
     @Test
+    void aRemovedAccountKeepsTheChangesOfTheWindowsInWhichItWasWatched() {
+        watchlist.add(List.of("7"));
+        publish(0, "7,8,0\n");
+        watchlist.remove(List.of("7"));
+        publish(1, "7,9,60000\n");
+        watchlist.add(List.of("7"));
+        publish(2, "7,10,120000\n");
+
+        try (WatchFeed feed = watchlist.follow(0L)) {
+            assertThat(List.of(feed.next(), feed.next()))
+                    .containsExactly(
+                            new Changes(0, List.of(new Change("7", "7", 2, null, 0))),
+                            new Changes(2, List.of(new Change("7", "7", 4, "7", 3))));
+        }
+    }
+
+    @Test
     void aQuietStreamMovesItsIdOnAndPassesEmptyWindowsInOneStep() {
         watchlist.add(List.of("7"));
         publish(4, "1,2,60000\n");

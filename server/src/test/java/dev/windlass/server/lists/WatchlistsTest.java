@@ -1,5 +1,6 @@
 package dev.windlass.server.lists;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import dev.windlass.server.support.MemoryMetadata;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,12 +40,33 @@ class WatchlistsTest {
     void anybodyAddsToAListWithoutAnOwnerButGainsNoRightToIt() {
         watchlists.add(ANN, "old", Set.of(AccountId.of(8)), 3);
 
-        assertThatThrownBy(() -> watchlists.remove(ANN, "old", Set.of(AccountId.of(7))))
+        assertThatThrownBy(() -> watchlists.remove(ANN, "old", Set.of(AccountId.of(7)), 3))
                 .hasMessageContaining("has no owner");
         assertThatThrownBy(() -> watchlists.delete(ANN, "old")).hasMessageContaining("has no owner");
         assertThat(new Watchlists(metadata).read())
                 .isEqualTo(new Watchlists.All(
                         List.of(new Watchlist("old", List.of(new Watched("7", 2), new Watched("8", 3)))), List.of()));
+    }
+
+    @Test
+    void removedAccountsAreBoundedAndGiveWayToWatchedOnes() {
+        Set<AccountId> first = longIds("a", 6_000);
+        watchlists.add(ANN, "big", first, 1);
+
+        assertThat(watchlists.remove(ANN, "big", first, 2).removedFrom("big")).hasSize(Watchlists.MAX_REMOVED);
+
+        Watchlists.All full = watchlists.add(ANN, "big", longIds("b", 6_500), 2);
+        assertThat(full.find("big").orElseThrow().accounts()).hasSize(6_500);
+        assertThat(full.removed()).isEmpty();
+    }
+
+    @Test
+    void aNewListDoesNotInheritTheRemovalsOfADeletedOne() {
+        watchlists.remove(ADMIN, "old", Set.of(AccountId.of(7)), 3);
+        watchlists.delete(ADMIN, "old");
+
+        assertThat(watchlists.add(ANN, "old", Set.of(AccountId.of(8)), 4).removed())
+                .isEmpty();
     }
 
     @Test
@@ -54,5 +77,11 @@ class WatchlistsTest {
         assertThat(elsewhere.read().lists()).containsExactly(OLD);
         elsewhere.delete(ANN, "old");
         assertThat(watchlists.read()).isEqualTo(Watchlists.All.NONE);
+    }
+
+    private static Set<AccountId> longIds(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(id -> AccountId.parse(prefix.repeat(120) + id))
+                .collect(toSet());
     }
 }
