@@ -13,6 +13,7 @@
   <description>HTTP and the command line.</description>
 
   <properties>
+    <selenium.version>4.53.0</selenium.version>
     <prometheus.version>1.10.0</prometheus.version>
   </properties>
 
@@ -132,7 +133,13 @@
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
+      <version>${selenium.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-firefox-driver</artifactId>
+      <version>${selenium.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -22,6 +22,11 @@ export class Api {
     this.#signal = signal;
   }
 
+  /** Returns an `Api` whose calls are also given up after a time. */
+  within(millis) {
+    return new Api(AbortSignal.any([AbortSignal.timeout(millis), this.#signal].filter(Boolean)));
+  }
+
   async get(path, params = {}) {
     return (await this.open(path + queryOf(params))).json();
   }
@@ -33,7 +38,15 @@ export class Api {
 
   /** Returns each account with its `label` and `size` in a window, or in the latest. An unseen account's label is null. */
   async lookUp(accounts, window) {
-    return (await this.send('POST', `v1/lookup${queryOf({ window })}`, { accounts })).results;
+    try {
+      return (await this.send('POST', `v1/lookup${queryOf({ window })}`, { accounts })).results;
+    } catch (error) {
+      // Before the first window is published, every account is unseen.
+      if (error.status === 404 && window === undefined) {
+        return accounts.map((account) => ({ account, label: null, size: 0 }));
+      }
+      throw error;
+    }
   }
 
   /** Returns a successful response. It asks again while the cluster says "not now", as it does during a failover. */
@@ -64,7 +77,7 @@ export class Api {
       return await fetch(path, { ...request, headers, signal: this.#signal });
     } catch {
       this.#signal?.throwIfAborted();
-      throw new Problem(0, 'This node does not answer. Every other node serves the same console.');
+      throw new Problem(0, 'This node does not answer.');
     }
   }
 }

@@ -4,13 +4,13 @@ import { html, setAttributes, svg } from './dom.js';
 import { time } from './format.js';
 import { Camera } from './graph-camera.js';
 import { layOut } from './graph-layout.js';
-import { kindClass, kindTag } from './links.js';
+import { inColourOf, kindTag } from './links.js';
 import { Tree } from './tree.js';
 import { button } from './widgets.js';
 
 const MAX_NAME_LETTERS = 22;
 const LETTER = { width: 6.8, height: 13 };
-const MAX_LEGEND_KINDS = 8;
+const MAX_LEGEND_KINDS = 12;
 const ZOOM_STEP = 1.6;
 
 /**
@@ -34,7 +34,8 @@ export function drawGraph({ links, focus, goal, addressFor, newFrom = Infinity }
   });
   const kinds = [...new Set(links.map((link) => link.kind))].filter(Boolean).sort().slice(0, MAX_LEGEND_KINDS);
   const legend = html('div', { class: 'legend' }, kinds.map(kindTag),
-    links.some((link) => link.time >= newFrom) && html('span', { class: 'kind new' }, 'new in this window'));
+    links.some((link) => link.time >= newFrom) && html('span', { class: 'kind new' }, 'new in this window'),
+    links.some((link) => link.isUntraced) && html('span', { class: 'kind untraced' }, 'a path that is not drawn'));
   const zoom = html('div', { class: 'joined' },
     button('+', () => camera.zoomBy(ZOOM_STEP)),
     button('−', () => camera.zoomBy(1 / ZOOM_STEP)),
@@ -46,13 +47,22 @@ function shapeOf(node, isMarked, isNew, addressFor) {
   const { account, link } = node;
   const radius = isMarked ? 9 : Math.min(12, 3 + 1.6 * Math.sqrt(node.degree));
   const letters = [...account];
-  const shortName = letters.length > MAX_NAME_LETTERS ? `${letters.slice(0, MAX_NAME_LETTERS - 1).join('')}…` : account;
+  // Long ids often start alike, so a name keeps both ends.
+  const cut = letters.length - MAX_NAME_LETTERS;
+  const shortName = cut > 0 ? letters.toSpliced(MAX_NAME_LETTERS / 2, cut + 1, '…').join('') : account;
   const name = svg('text', {}, shortName);
   const anchor = svg('a', { href: addressFor(account), class: isMarked && 'marked' },
     svg('title', {}, account), svg('circle', { r: radius }), name);
-  const line = link && svg('line', { class: `${kindClass(link.kind)} ${isNew ? 'new' : ''}` },
-    svg('title', {}, `${link.src} → ${link.dst}\n${link.kind} ${time(link.time)} UTC`));
+  const line = link && lineOf(link, isNew);
   return { node, radius, anchor, line, name, nameWidth: LETTER.width * shortName.length };
+}
+
+function lineOf({ src, dst, kind, time: millis, isUntraced }, isNew) {
+  if (isUntraced) {
+    return svg('line', { class: 'untraced' }, svg('title', {}, `A path leads from ${src} to ${dst}`));
+  }
+  const title = svg('title', {}, `${src} → ${dst}\n${kind} ${time(millis)} UTC`);
+  return inColourOf(kind, svg('line', { class: isNew && 'new' }, title));
 }
 
 function place({ node, anchor, line }, points) {

@@ -4,10 +4,14 @@ import { html } from './dom.js';
 import { time } from './format.js';
 import { accountLink } from './widgets.js';
 
-const KIND_COLOURS = 6;
+/** The kinds that most data has always get the same colours. Others get the next one when the page first meets them. */
+const colours = new Map(Object.entries({
+  transfer: '#3b82e6', card: '#e58a12', device: '#12a38a', phone: '#9a5fe0', address: '#de4f7d', email: '#869a1c', ip: '#22c3e0',
+}));
+const spareColours = ['#a8663a', '#e0392b', '#d9b800', '#d957d0', '#4cc24a'];
 
-/** The kinds that most data has get colours that differ for sure. */
-const COMMON_KINDS = ['transfer', 'card', 'device', 'phone', 'address', 'email'];
+/** Steps of this many degrees never come back to a hue. */
+const GOLDEN_ANGLE = 137.508;
 
 export const LINK_HEADER = ['src', 'dst', 'time', 'kind'];
 
@@ -33,14 +37,14 @@ export function aboutTimes(earliest) {
 }
 
 export function kindTag(kind) {
-  return html('bdi', { class: `kind ${kindClass(kind)}` }, kind);
+  return inColourOf(kind, html('bdi', { class: 'kind' }, kind));
 }
 
-/** Returns the CSS class that gives a kind the same colour in every view. */
-export function kindClass(kind) {
-  if (kind === '') {
-    return '';
+/** Gives an element the colour that a kind has in every view, and returns it. */
+export function inColourOf(kind, element) {
+  if (kind !== '') {
+    colours.set(kind, colours.get(kind) ?? spareColours.shift() ?? `oklch(60% 0.12 ${colours.size * GOLDEN_ANGLE})`);
+    element.style.setProperty('--kind', colours.get(kind));
   }
-  const hash = [...kind].reduce((sum, letter) => sum + letter.codePointAt(0), 0);
-  return `kind-${COMMON_KINDS.includes(kind) ? COMMON_KINDS.indexOf(kind) : hash % KIND_COLOURS}`;
+  return element;
 }

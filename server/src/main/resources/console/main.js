@@ -1,16 +1,18 @@
 // Shows the view that the address names, and keeps a live one up to date.
 //
-// A view is a module that exports `title` and `render({ api, signal, params, summary, updateInPlace })`. That resolves to its elements.
-// `readsWindow` gives it the window bar and that window's `summary`. `live` renders it again as time passes,
-// unless it has handed `updateInPlace` a function that takes each later window's summary.
+// A view is a module that exports `title` and `render({ api, signal, params, summary, updateInPlace })`. That resolves
+// to its elements. `readsWindow` gives it the window bar and that window's `summary`. If the view `worksWithoutWindow`,
+// the summary is null until the first window is published. `live` renders it again as time passes, unless it has handed
+// `updateInPlace` a function that takes each later window's summary.
 
 import { addressOf, currentAddress, go } from './address.js';
 import { Api } from './api.js';
 import { html } from './dom.js';
 import { followWindows } from './feed.js';
 import { time } from './format.js';
-import { watchHealth } from './health.js';
+import { showHealth } from './health.js';
 import { setDoubt } from './liveness.js';
+import { notePublished, pollStatus } from './status.js';
 import * as cluster from './view-cluster.js';
 import * as hubs from './view-hubs.js';
 import * as overview from './view-overview.js';
@@ -34,6 +36,7 @@ let rendering = new AbortController();
 let isBusy = false;
 let hasFailed = false;
 let update = null;
+let shownAddress = null;
 let shownWindow = -1;
 let latestWindow = -1;
 
@@ -62,17 +65,15 @@ async function load(step) {
   hasFailed = 'error' in outcome;
   const content = hasFailed ? explain(outcome.error) : outcome.content;
   if (content !== undefined) {
-    if (main.ariaBusy === 'true') {
-      main.replaceChildren(); // Another view does not inherit this one's scrolling.
-    }
-    refill(main, html('div', { class: 'view' }, content));
+    refill(main, html('div', { class: 'view' }, content), { isSameData: shownAddress === location.hash });
+    shownAddress = location.hash;
   }
   main.ariaBusy = 'false';
   if (!hasFailed) {
     readAt = startedAt;
     currentAt = startedAt;
   }
-  setDoubt(doubt());
+  showState();
 }
 
 async function render(signal) {
@@ -87,10 +88,16 @@ async function render(signal) {
     if (error.name !== 'AbortError' && params.window !== undefined) {
       showWindow({ window: Number(params.window) }, false);
     }
+    if (error.status === 404 && params.window === undefined && view.worksWithoutWindow) {
+      return null;
+    }
     throw error;
   });
-  shownWindow = summary.window;
-  showWindow(summary, isFollowing());
+  if (summary === null) {
+    hideWindowBar();
+  } else {
+    noteShown(summary);
+  }
   const updateInPlace = (updater) => {
     signal.throwIfAborted();
     update = updater;
@@ -102,8 +109,13 @@ async function advance(signal) {
   const summary = await new Api(signal).get('v1/windows/latest');
   await update(summary);
   signal.throwIfAborted();
+  noteShown(summary);
+}
+
+function noteShown(summary) {
   shownWindow = summary.window;
-  showWindow(summary, true);
+  notePublished(summary.window);
+  showWindow(summary, isFollowing());
 }
 
 function explain(error) {
@@ -124,10 +136,10 @@ function navigate() {
   show();
 }
 
-/** Nothing changes under a user who is typing, selecting, clicking or waiting for a button. */
+/** Nothing changes under a user who is typing, selecting, clicking or waiting for a button. A form keeps its focus anyway. */
 function isInUse() {
   const hasTyped = [...main.querySelectorAll('input')].some((input) => input.value !== input.defaultValue);
-  const inUse = 'main :is(:active, :focus-visible, button:disabled), #window-bar input:focus, dialog[open]';
+  const inUse = 'main :is(:active, :focus-visible:not(form *), [aria-disabled]), #window-bar input:focus, dialog[open]';
   return hasTyped || !getSelection().isCollapsed || document.querySelector(inUse) !== null;
 }
 
@@ -171,22 +183,30 @@ function refresh() {
       load(advance);
     }
   }
-  setDoubt(doubt());
+  showState();
 }
 
+function showState() {
+  setDoubt(doubt());
+  showHealth();
+  noteLatestWindow(latestWindow);
+}
+
+// Somebody who searches is asking about the present, whichever window the last view read.
 document.querySelector('#search').addEventListener('submit', (event) => {
   event.preventDefault();
   const input = event.target.elements.account;
-  go(addressOf('ring', { account: input.value }));
+  go(addressOf('ring', { account: input.value, window: null }));
   input.value = '';
   input.blur();
 });
 addEventListener('hashchange', navigate);
 setInterval(refresh, REFRESH_MS);
 navigate();
-watchHealth(document.querySelector('#health'));
+pollStatus(showState);
 followWindows((window) => {
   heardAt = Date.now();
   latestWindow = window;
-  noteLatestWindow(window);
+  notePublished(window);
+  showState();
 });

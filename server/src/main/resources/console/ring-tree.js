@@ -7,10 +7,11 @@ export const MAX_DRAWN_ACCOUNTS = 250;
 const MAX_EXCERPT_ACCOUNTS = 120;
 const MAX_EXCERPT_PATHS = 24;
 const PATHS_AT_ONCE = 4;
+const MAX_TRACING_MS = 3000;
 
 /** Returns the links of a whole ring or, for a larger one, those that lead from the account to arrivals of the latest windows. */
 export function linksToDraw(ring, members, merges) {
-  return ring.size <= MAX_DRAWN_ACCOUNTS ? whole(ring, members, merges) : excerpt(ring, merges);
+  return ring.size <= MAX_DRAWN_ACCOUNTS ? whole(ring, members, merges) : excerpt(ring.within(MAX_TRACING_MS), merges);
 }
 
 /** The history leaves out the links inside each ring that joined. Paths fill those in, also from windows that are gone. */
@@ -24,22 +25,41 @@ async function whole(ring, members, merges) {
       return tree.links();
     }
     missing.forEach((member) => asked.add(member));
-    links.push(...await pathsTo(ring, missing));
+    links.push(...(await Promise.all(missing.map((member) => ring.pathTo(member)))).flat());
   }
 }
 
+/** In a giant, a path can take seconds to find and then be too long to send. The first such path ends the tracing. */
 async function excerpt(ring, merges) {
-  const arrivals = merges.slice(0, MAX_EXCERPT_PATHS).map((merge) => merge.label);
+  const recent = merges.slice(0, MAX_EXCERPT_PATHS);
+  const arrivals = recent.map((merge) => merge.label);
   const links = [];
   let tree = new Tree(ring.account, links);
   while (arrivals.length > 0 && tree.nodes.length < MAX_EXCERPT_ACCOUNTS) {
-    links.push(...await pathsTo(ring, arrivals.splice(0, PATHS_AT_ONCE)));
+    const paths = await Promise.all(arrivals.splice(0, PATHS_AT_ONCE).map((arrival) => ring.pathTo(arrival).catch(ifSlow)));
+    links.push(...paths.flatMap((path) => path ?? []));
+    if (paths.includes(null)) {
+      return withShortcuts(ring.account, new Tree(ring.account, links).links().slice(0, MAX_EXCERPT_ACCOUNTS), recent);
+    }
     tree = new Tree(ring.account, links);
   }
   return tree.links().slice(0, MAX_DRAWN_ACCOUNTS - 1);
 }
 
-async function pathsTo(ring, members) {
-  const paths = await Promise.all(members.map((member) => ring.pathTo(member)));
-  return paths.flatMap((links) => links ?? []);
+function ifSlow(error) {
+  if (error.name !== 'TimeoutError' && error.name !== 'AbortError') {
+    throw error;
+  }
+  return null;
+}
+
+/** Adds the links by which arrivals joined. Where no traced path reaches one, a link that `isUntraced` stands for its path. */
+function withShortcuts(account, traced, merges) {
+  const links = [...traced, ...merges.map((merge) => merge.link)];
+  for (const { label, link } of merges) {
+    if (!new Tree(account, links).has(link.src)) {
+      links.push({ src: account, dst: link.src === label ? link.dst : link.src, kind: '', isUntraced: true });
+    }
+  }
+  return new Tree(account, links).links();
 }

@@ -5,15 +5,15 @@ import { Problem } from './api.js';
 export class Ring {
   #api;
 
-  /** Returns an account's ring, or null if no link has named the account by that window. */
-  static async of(api, account, window) {
-    const [found] = await api.lookUp([account], window);
-    return found.label === null ? null : new Ring(api, found, window);
-  }
-
+  /** Takes a result of `Api.lookUp` for an account that has been seen. */
   constructor(api, { account, label, size }, window) {
     this.#api = api;
     Object.assign(this, { account, label, size, window });
+  }
+
+  /** Returns the same ring, whose reads are given up after a time. */
+  within(millis) {
+    return new Ring(this.#api.within(millis), this, this.window);
   }
 
   members(limit, cursor) {

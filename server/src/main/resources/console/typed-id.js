@@ -1,15 +1,31 @@
-// Finds the account that a user means to put on a list.
+// Finds the account that a user means by a typed or pasted id.
+
+import { Problem } from './api.js';
 
 const PADDING = /^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu;
+const MAX_ID_BYTES = 128;
+
+export const ID_RULE = `An id is exact, and has at most ${MAX_ID_BYTES} bytes.`;
 
 /** Returns an id without the spaces and invisible characters at its ends, which pasting often adds. */
 export function unpadded(id) {
   return id.replace(PADDING, '');
 }
 
-/** Resolves to an `account` and whether it `isSeen`. Padding belongs to the id only if some link has named it so. */
-export async function accountMeantBy(api, text) {
-  const [asTyped, plain] = await api.lookUp([text, unpadded(text) || text]);
-  const { account, label } = asTyped.label === null ? plain : asTyped;
-  return { account, isSeen: label !== null };
+/**
+ * Resolves to an `account` with its `label` and `size` in a window, or in the latest. Padding, and the apostrophe that an
+ * export puts first, belong to the id only if some link has named it so.
+ */
+export async function accountMeantBy(api, text, window) {
+  const asPasted = [text, unpadded(text)];
+  const readings = [...asPasted, ...asPasted.map((id) => id.replace(/^'/, ''))].filter(isValid);
+  if (readings.length === 0) {
+    throw new Problem(400, `That is too long. ${ID_RULE}`);
+  }
+  const results = await api.lookUp(readings, window);
+  return results.find(({ label }) => label !== null) ?? results.at(-1);
+}
+
+function isValid(id) {
+  return id !== '' && new TextEncoder().encode(id).length <= MAX_ID_BYTES;
 }

@@ -2,8 +2,9 @@
 
 import { html } from './dom.js';
 import { bytes, count, duration } from './format.js';
-import { healthBadge } from './health.js';
+import { ageFigure, healthBadges, isRunning, waitsFor } from './health.js';
 import { whileCurrent } from './liveness.js';
+import { readStatus } from './status.js';
 import { badge, card, figures, heading, note, table } from './widgets.js';
 import { recentWindows, windowChart } from './window-chart.js';
 
@@ -14,23 +15,24 @@ const SHOWN_NODES = 100;
 const TONES = { up: 'good', recovering: 'warning', excluded: 'warning', retiring: 'warning', down: 'bad', unknown: '' };
 
 export async function render({ api }) {
-  const status = await api.get('v1/status');
+  const status = await readStatus(api);
   const isReadable = (status.ready || Boolean(status.short_of)) && status.published !== null;
   // The nodes matter most when windows cannot be read, so the view goes on without the lag.
   const recent = isReadable ? await readRecent(api, status.published).catch(() => []) : [];
-  const up = status.nodes.filter((node) => node.state === 'up').length;
+  const running = status.nodes.filter(isRunning).length;
   const ifKnown = (text) => (status.coordinator === null ? '–' : text);
   const settings = `Windows of ${duration(status.window_ms)} on the ${status.clock} clock, by ${status.job}`;
   return [
-    heading([title, ' ', whileCurrent(healthBadge(status))], html('span', { class: 'hint' }, settings)),
+    heading([title, ' ', whileCurrent(healthBadges(status))], html('span', { class: 'hint' }, settings)),
     figures(
-      ['Nodes up', ifKnown(`${count(up)} of ${count(status.nodes.length)}`)],
+      ['Nodes running', ifKnown(`${count(running)} of ${count(status.nodes.length)}`)],
       ['Copies', ifKnown(status.fully_replicated ? 'Complete' : 'Not complete')],
       ['Partitions without a standby', ifKnown(count(status.partitions_without_standby))],
       ['Latest window', status.published ?? '–'],
       ['Its publish lag', recent.length > 0 ? duration(lagOf(recent.at(-1))) : '–'],
+      ageFigure(status.published),
       ['Backlog', ifKnown(bytes(status.backlog_bytes))]),
-    card({ name: 'next-window', title: 'Next window' }, note(status.blocked_by)),
+    card({ name: 'next-window', title: 'What the next window waits for' }, note(waitsFor(status))),
     status.budgets.length > 0 && budgetsCard(status),
     recent.length > 0 && card(
       { name: 'lag', title: 'Publish lag', hint: 'From when a window was due to close until it was published' },
@@ -70,7 +72,7 @@ function nodesCard(status) {
     { title: 'Partitions', numeric: true, cell: (node) => (node.state === 'unknown' ? '–' : count(node.partitions)) },
     { title: 'Doing', cell: (node) => node.detail },
   ];
-  const troubledFirst = status.nodes.toSorted((a, b) => (a.state === 'up') - (b.state === 'up'));
+  const troubledFirst = status.nodes.toSorted((a, b) => isRunning(a) - isRunning(b) || (a.state === 'up') - (b.state === 'up'));
   const hint = status.nodes.length > SHOWN_NODES && `The first ${SHOWN_NODES}, starting with those that are not up`;
   return card({ name: 'nodes', title: 'Nodes', hint }, table(layout, troubledFirst.slice(0, SHOWN_NODES)));
 }

@@ -5,50 +5,63 @@ import { Api } from './api.js';
 import { exportButton } from './csv.js';
 import { count } from './format.js';
 import { changeList } from './list-change.js';
-import { accountMeantBy } from './typed-id.js';
-import { accountLink, badge, button, card, columns, form, heading, idInput, later, table, toast } from './widgets.js';
+import { knownStatus } from './status.js';
+import { accountMeantBy, ID_RULE } from './typed-id.js';
+import {
+  accountLink, badge, button, card, columns, form, heading, idInput, later, note, rule, table, toast,
+} from './widgets.js';
 
 export const title = 'Hubs';
 export const readsWindow = true;
+export const worksWithoutWindow = true;
 
 const SHOWN_ACCOUNTS = 100;
 
-export async function render({ api, summary: { window } }) {
-  const { accounts: denied } = await api.get('v1/deny-list');
+export async function render({ api, summary }) {
+  const [{ accounts: denied }, { user }] = await Promise.all([api.get('v1/deny-list'), knownStatus(api)]);
   // The deny-list belongs to the present, whichever window the view reads.
   const deniedRows = await api.lookUp(denied);
+  return [
+    heading(title),
+    columns('even', busiestCard(api, summary?.window, denied, user), denyListCard(deniedRows, user)),
+  ];
+}
 
+function busiestCard(api, window, denied, user) {
+  const top = { name: 'busiest', title: 'Busiest accounts', hint: 'One shared test card can join every ring' };
+  if (window === undefined) {
+    return card(top, note('No window is published yet.'));
+  }
+  const offer = ({ account }) =>
+    (denied.includes(account) ? badge('bad', 'denied') : user.is_admin && button('Deny', () => deny({ account })));
   const busiest = api.get(`v1/windows/${window}/busiest`, { limit: SHOWN_ACCOUNTS });
   const busiestTable = ({ accounts, links: total }) => table([
     { title: 'Account', cell: (row) => accountLink(row.account) },
     { title: 'Links', numeric: true, cell: (row) => count(row.links) },
     { title: 'Share', numeric: true, cell: (row) => `${((100 * row.links) / total).toFixed(2)}%` },
-    {
-      title: '',
-      numeric: true,
-      cell: ({ account }) => (denied.includes(account) ? badge('bad', 'denied') : button('Deny', () => deny({ account }))),
-    },
+    { title: '', numeric: true, cell: offer },
   ], accounts, 'This window has no links.');
   const actions = exportButton(`busiest-window-${window}`, ['account', 'links'], async () =>
     (await busiest).accounts.map((row) => [row.account, row.links]));
-
-  return [
-    heading(title),
-    columns('even',
-      card({ name: 'busiest', title: 'Busiest accounts', hint: 'One shared test card can join every ring', actions },
-        later('Counting the links…', busiest.then(busiestTable))),
-      card({ name: 'deny-list', title: 'Deny-list', hint: 'Applies from now on. Published windows never change.' },
-        form('Add', async ({ account }) => deny(await accountMeantBy(new Api(), account)), idInput('account', 'Account')),
-        table([
-          { title: 'Account', cell: ({ account }) => accountLink(account) },
-          { title: '', cell: ({ label }) => label === null && 'not seen yet' },
-          { title: '', numeric: true, cell: ({ account }) => button('Allow', () => change('remove', account, 'allowed')) },
-        ], deniedRows, 'No account is denied.'))),
-  ];
+  return card({ ...top, actions }, later('Counting the links…', busiest.then(busiestTable)));
 }
 
-async function deny({ account, isSeen = true }) {
-  const doubt = isSeen ? '' : '\n\nNo link names it yet, so check its spelling.';
+function denyListCard(rows, user) {
+  const add = async ({ account }) => deny(await accountMeantBy(new Api(), account));
+  const allow = ({ account }) => user.is_admin && button('Allow', () => change('remove', account, 'allowed'));
+  return card({ name: 'deny-list', title: 'Deny-list', hint: 'Applies from now on. Published windows never change.' },
+    user.is_admin
+      ? form('Add', add, idInput('account', 'Account'), rule(ID_RULE, ' It need not have been seen yet.'))
+      : note('Only a token with the role admin can change this list.'),
+    table([
+      { title: 'Account', cell: ({ account }) => accountLink(account) },
+      { title: '', cell: ({ label }) => label === null && 'not seen yet' },
+      { title: '', numeric: true, cell: allow },
+    ], rows, 'No account is denied.'));
+}
+
+async function deny({ account, label }) {
+  const doubt = label === null ? '\n\nNo link names it yet, so check its spelling.' : '';
   if (confirm(`Reject every new link that names “${account}”? They cannot be brought back.${doubt}`)) {
     await change('add', account, 'denied');
   }

@@ -2,6 +2,8 @@
 
 import { exportButton } from './csv.js';
 import { count, duration, plural } from './format.js';
+import { ageFigure } from './health.js';
+import { knownStatus } from './status.js';
 import { accountLink, badge, card, choice, columns, figures, heading, table } from './widgets.js';
 import { recentWindows, windowChart } from './window-chart.js';
 
@@ -34,14 +36,16 @@ export async function render({ api, params, summary }) {
     ranking('growth', 'Fastest-growing rings', 'No ring grew in this window.'),
     ranking('size', 'Largest rings', 'There are no rings.'),
     recentWindows(api, summary),
+    knownStatus(api),
   ]);
+  const lag = ['This window’s publish lag', duration(summary.published_at - summary.due_at)];
   return [
     heading(title, choice('max_size', params.max_size, SIZES)),
     figures(
       ['Links in this window', count(summary.links)],
       ['Accounts', count(summary.accounts)],
       ['Rings', count(summary.components)],
-      ['Publish lag', duration(summary.published_at - summary.due_at)]),
+      (params.window === undefined && ageFigure(window)) || lag),
     card({ name: 'activity', title: 'Links in each window', hint: 'Choose a bar to go back to its window' },
       windowChart(recent, (each) => each.links, (links) => plural(links, 'link'))),
     columns('even', growing, largest),

@@ -5,6 +5,7 @@ import { exportButton } from './csv.js';
 import { count, plural, time } from './format.js';
 import { drawGraph } from './graph-drawing.js';
 import { LINK_HEADER, aboutTimes, linkColumns, linkRow } from './links.js';
+import { accountMeantBy } from './typed-id.js';
 import { accountLink, card, figures, form, heading, id, idInput, message, table } from './widgets.js';
 
 export const title = 'Path';
@@ -20,16 +21,18 @@ export async function render({ api, params: { from, to }, summary: { window } })
   return [
     heading('Why are they linked?', ask),
     from && to
-      ? await answer(api, from, to, window)
+      ? await answer(api, [from, to], window)
       : message('Name two accounts', 'You will see the links that lead from one to the other.'),
   ];
 }
 
-async function answer(api, from, to, window) {
-  const [{ connected, links, earliest }, ends] = await Promise.all([
-    api.get('v1/path', { from, to, window }),
-    api.lookUp([from, to], window),
-  ]);
+async function answer(api, typed, window) {
+  const ends = await Promise.all(typed.map((text) => accountMeantBy(api, text, window)));
+  const [from, to] = ends.map(({ account }) => account);
+  if (ends.some(({ label }) => label === null)) {
+    return message(`Account not found in window ${window}`, ends.map(whereabouts));
+  }
+  const { connected, links, earliest } = await api.get('v1/path', { from, to, window });
   if (!connected) {
     return message(`Not linked in window ${window}`, ends.map(whereabouts));
   }

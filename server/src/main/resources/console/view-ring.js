@@ -7,25 +7,27 @@ import { historyCard } from './ring-history.js';
 import { membersCard } from './ring-members.js';
 import { linksToDraw, MAX_DRAWN_ACCOUNTS } from './ring-tree.js';
 import { Ring } from './ring.js';
-import { unpadded } from './typed-id.js';
+import { accountMeantBy } from './typed-id.js';
 import {
-  accountLink, button, card, columns, figures, form, heading, id, idInput, later, link, message, note,
+  accountLink, button, card, columns, figures, form, heading, id, idInput, later, link, message,
 } from './widgets.js';
 
 export const title = 'Ring';
 export const readsWindow = true;
 
-export async function render({ api, params: { account }, summary }) {
-  if (!account) {
+export async function render({ api, params: { account: typed, window: named }, summary }) {
+  if (!typed) {
     return [
       heading(title, form('Show its ring', (params) => go(addressOf('ring', params)), idInput('account', 'Account'))),
       message('Name an account', 'You will see every account that it is linked to, directly or through others.'),
     ];
   }
-  const ring = await Ring.of(api, account, summary.window);
-  if (ring === null) {
-    return unseen(account, summary.window);
+  const found = await accountMeantBy(api, typed, summary.window);
+  const { account } = found;
+  if (found.label === null) {
+    return unseen(account, summary.window, named !== undefined && (await accountMeantBy(api, typed)).label !== null);
   }
+  const ring = new Ring(api, found, summary.window);
   const [page, history] = await Promise.all([ring.members(MAX_DRAWN_ACCOUNTS), ring.history(MAX_DRAWN_ACCOUNTS)]);
   const startOf = (window) =>
     (window === null ? '–' : link(addressWith({ window }), time(window * (summary.end - summary.start))));
@@ -45,18 +47,17 @@ export async function render({ api, params: { account }, summary }) {
 
 function drawingCard(ring, members, merges, summary) {
   const addressFor = (to) => addressOf('path', { from: ring.account, to });
-  const drawing = linksToDraw(ring, members, merges).then((links) => (links.length === 0 && ring.size > 1
-    ? note('Its recent arrivals are all over 10,000 links away, so there is nothing to draw.')
-    : drawGraph({ links, focus: ring.account, addressFor, newFrom: summary.start })));
+  const drawing = linksToDraw(ring, members, merges)
+    .then((links) => drawGraph({ links, focus: ring.account, addressFor, newFrom: summary.start }));
   const hint = ring.size > MAX_DRAWN_ACCOUNTS
     ? 'Too large to draw whole: these lead from the account to recent arrivals'
     : 'Choose an account to see why it is linked';
   return card({ name: 'drawing', title: 'The links that joined it', hint }, later('Tracing the links…', drawing));
 }
 
-function unseen(account, window) {
-  const trimmed = unpadded(account);
-  return message('Account not found',
-    `No link up to window ${window} names `, id(account), '. Ids are compared exactly, so 7 and 007 differ.',
-    trimmed !== account && trimmed !== '' && [' Without its spaces, it is ', accountLink(trimmed), '.']);
+function unseen(account, window, isSeenLater) {
+  return message(`Account not found in window ${window}`, 'No link up to this window names ', id(account), '. ',
+    isSeenLater
+      ? ['A later one does: ', link(addressWith({ window: null }), 'see its ring in the latest window'), '.']
+      : 'Ids are compared exactly, so 7 and 007 differ.');
 }

@@ -6,15 +6,20 @@ import { exportButton } from './csv.js';
 import { html } from './dom.js';
 import { count } from './format.js';
 import { changeList } from './list-change.js';
-import { accountMeantBy } from './typed-id.js';
+import { knownStatus } from './status.js';
+import { accountMeantBy, ID_RULE } from './typed-id.js';
 import { changesCard } from './watchlist-changes.js';
-import { accountLink, button, card, columns, form, heading, id, idInput, link, refill, table } from './widgets.js';
+import {
+  accountLink, button, card, columns, form, heading, id, idInput, link, note, refill, rule, table,
+} from './widgets.js';
 
 export const title = 'Watchlists';
 export const readsWindow = true;
+export const worksWithoutWindow = true;
 export const live = true;
 
 const SHOWN_ACCOUNTS = 1000;
+const NAME_RULE = 'A list’s name has up to 64 letters from A to Z, digits, - and _.';
 
 export function render(context) {
   return context.params.name ? renderOne(context) : renderAll(context);
@@ -24,7 +29,7 @@ async function renderAll({ api, params }) {
   const { watchlists } = await api.get('v1/watchlists');
   const nameInput = html('input', {
     name: 'name', placeholder: 'List, old or new', 'aria-label': 'List', list: 'list-names',
-    required: true, autocomplete: 'off',
+    required: true, autocomplete: 'off', pattern: '[A-Za-z0-9_\\-]{1,64}', title: NAME_RULE,
   });
   async function watchAndOpen({ name, account }) {
     await watch(name, account);
@@ -37,7 +42,7 @@ async function renderAll({ api, params }) {
   return [
     heading(title),
     card({ name: 'watchlists', title: 'All lists', hint },
-      form('Watch', watchAndOpen, idInput('account', 'Account', params.account), nameInput,
+      form('Watch', watchAndOpen, idInput('account', 'Account', params.account), nameInput, rule(ID_RULE, ' ', NAME_RULE),
         html('datalist', { id: 'list-names' }, watchlists.map(({ name }) => html('option', { value: name })))),
       table([
         { title: 'List', cell: ({ name }) => link(addressOf('watchlists', { name }), name) },
@@ -50,6 +55,8 @@ async function renderAll({ api, params }) {
 async function renderOne(context) {
   const { api, params: { name }, summary, updateInPlace } = context;
   const path = pathOf(name);
+  const [{ owner }, { user, window_ms: windowMs }] = await Promise.all([api.get(path), knownStatus(api)]);
+  const isOwn = user.is_admin || user.name === owner;
   const [hint, actions, body] = [html('span'), html('span'), html('div')];
 
   async function add({ account }) {
@@ -58,8 +65,10 @@ async function renderOne(context) {
   }
 
   async function remove(account) {
-    await changeList('POST', `${path}/remove`, [account]);
-    reloadIfIn('watchlists');
+    if (confirm(`Stop watching “${account}” on the list ${name}? Its changes so far stay listed.`)) {
+      await changeList('POST', `${path}/remove`, [account]);
+      reloadIfIn('watchlists');
+    }
   }
 
   async function deleteList() {
@@ -69,28 +78,32 @@ async function renderOne(context) {
     }
   }
 
-  async function showAccounts({ window }) {
+  async function showAccounts(shown) {
+    const window = shown?.window;
     const results = await api.lookUp((await api.get(path)).accounts, window);
     const cut = results.length > SHOWN_ACCOUNTS ? `. The first ${count(SHOWN_ACCOUNTS)}: the export has all.` : '';
-    hint.replaceChildren(`In window ${window}${cut}`);
-    actions.replaceChildren(exportButton(`${name}-window-${window}`, ['account', 'label', 'size'], () =>
+    hint.replaceChildren((shown ? `In window ${window}` : 'Before the first window') + cut);
+    actions.replaceChildren(exportButton(shown ? `${name}-window-${window}` : name, ['account', 'label', 'size'], () =>
       results.map(({ account, label, size }) => [account, label ?? '', size])));
     refill(body, table([
       { title: 'Account', cell: ({ account }) => accountLink(account) },
       { title: 'Ring', cell: ({ label }) => (label === null ? 'not seen yet' : id(label)) },
       { title: 'Size', numeric: true, cell: ({ size }) => count(size) },
-      { title: '', numeric: true, cell: ({ account }) => button('Remove', () => remove(account)) },
+      { title: '', numeric: true, cell: ({ account }) => isOwn && button('Remove', () => remove(account)) },
     ], results.slice(0, SHOWN_ACCOUNTS), 'The list is empty.'));
   }
 
   await showAccounts(summary);
   // Rendering it all again would read the list's past again.
   updateInPlace(showAccounts);
+  const adding = isOwn || owner === null
+    ? form('Watch', add, idInput('account', 'Account'), rule(ID_RULE))
+    : note(`Only ${owner} or an administrator can change this list.`);
   return [
-    heading(['Watchlist ', id(name)], button('Delete this list', deleteList)),
+    heading(['Watchlist ', id(name)], isOwn && button('Delete this list', deleteList)),
     columns('even',
-      card({ name: 'watched', title: 'Accounts', hint, actions }, form('Watch', add, idInput('account', 'Account')), body),
-      changesCard(context, path)),
+      card({ name: 'watched', title: 'Accounts', hint, actions }, adding, body),
+      changesCard(context, path, windowMs)),
   ];
 }
 

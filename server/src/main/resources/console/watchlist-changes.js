@@ -1,22 +1,26 @@
 // The newest changes to a watchlist's rings, however long ago they were, and new ones as they are published.
+// An address that names a window ends them there, so that a shared link always shows the same.
 
 import { html } from './dom.js';
 import { follow } from './feed.js';
-import { count } from './format.js';
+import { count, time } from './format.js';
 import { changesIn, firstKeptBy, spansBack } from './watchlist-past.js';
 import { accountLink, badge, card, refill, table } from './widgets.js';
 
 const FIRST_SPAN = 30;
 const SHOWN_CHANGES = 200;
 
-const LAYOUT = [
+const layoutFor = (windowMs) => [
   { title: 'Window', cell: ({ window }) => window },
+  { title: 'From (UTC)', cell: ({ window }) => time(window * windowMs) },
   { title: 'Account', cell: ({ account, window }) => accountLink(account, { window }) },
   { title: 'Size', numeric: true, cell: (change) => `${count(change.previous_size)} → ${count(change.size)}` },
   { title: 'Growth', numeric: true, cell: (change) => badge('growth', `+${count(change.size - change.previous_size)}`) },
 ];
 
-export function changesCard({ api, signal, summary: { window } }, path) {
+export function changesCard({ api, signal, params, summary }, path, windowMs) {
+  const window = summary?.window ?? -1;
+  const isLive = params.window === undefined;
   const hint = html('span');
   const body = html('div');
 
@@ -59,14 +63,15 @@ export function changesCard({ api, signal, summary: { window } }, path) {
     changes = [...newer, ...changes, ...older].slice(0, SHOWN_CHANGES);
     // Rows that are left alone keep their user's selection.
     if (changes.length === 0 || newer.length + older.length > 0) {
-      refill(body, table(LAYOUT, changes, whenEmpty()));
+      refill(body, table(layoutFor(windowMs), changes, whenEmpty()));
     }
     hint.replaceChildren(...(liveFault === null ? [scope()] : [badge('bad', 'Not live'), ' ', liveFault.message]));
   }
 
   function scope() {
     if (first === 0 || (changes.length === SHOWN_CHANGES && changes.at(-1).window >= first)) {
-      return changes.length === SHOWN_CHANGES ? `The newest ${SHOWN_CHANGES}` : 'Since each account was added';
+      const extent = changes.length === SHOWN_CHANGES ? `The newest ${SHOWN_CHANGES}` : 'While each account was on the list';
+      return isLive ? extent : `${extent}, up to window ${window}`;
     }
     if (isCut) {
       return `Complete from window ${first}. Earlier windows are no longer kept.`;
@@ -76,7 +81,7 @@ export function changesCard({ api, signal, summary: { window } }, path) {
 
   function whenEmpty() {
     if (first > last) {
-      return 'No window has been read.';
+      return last < 0 ? 'No window is published yet.' : 'No window has been read.';
     }
     return `No ring grew while it was watched, ${first === 0 ? 'up to window' : `in windows ${first} to`} ${last}.`;
   }
@@ -86,6 +91,8 @@ export function changesCard({ api, signal, summary: { window } }, path) {
     pastFault = new Error(`Earlier windows could not be read: ${error.message}`);
     show();
   });
-  follow({ open: (stream) => stream.open(`${path}/events?window=${last + 1}`), onEvent, onBreak, signal });
+  if (isLive) {
+    follow({ open: (stream) => stream.open(`${path}/events?window=${last + 1}`), onEvent, onBreak, signal });
+  }
   return card({ name: 'changes', title: 'Changes', hint }, body);
 }

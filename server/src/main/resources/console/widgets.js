@@ -2,9 +2,13 @@
 
 import { addressOf, addressWith } from './address.js';
 import { html } from './dom.js';
-import { unpadded } from './typed-id.js';
+import { ID_RULE, unpadded } from './typed-id.js';
 
 const TOAST_MS = 6000;
+
+/** A longer id is broken into lines, since one that is cut would read as another. */
+const MAX_UNBROKEN_LETTERS = 24;
+
 let toastTimer;
 
 export function heading(title, ...actions) {
@@ -22,10 +26,10 @@ export function columns(style, ...cards) {
   return html('div', { class: `columns ${style}` }, cards);
 }
 
-/** A row of figures, from pairs of a name and a value. */
+/** A row of figures, from pairs of a name and a value. A missing pair is left out. */
 export function figures(...pairs) {
   return html('dl', { class: 'figures' },
-    pairs.map(([name, value]) => html('div', {}, html('dt', {}, name), html('dd', {}, value))));
+    pairs.filter(Boolean).map(([name, value]) => html('div', {}, html('dt', {}, name), html('dd', {}, value))));
 }
 
 /** A table. Each column has a `title`, a function `cell` of a row and its index, and may be `numeric`. */
@@ -40,12 +44,24 @@ export function table(layout, rows, whenEmpty) {
       html('tr', {}, layout.map((column) => html('td', style(column), column.cell(row, index))))))));
 }
 
-/** Replaces what an element holds with a newer version of it, whose tables stay where they were scrolled to. */
-export function refill(element, content) {
+/**
+ * Replaces what an element holds. A field with the same name in the same card keeps the keyboard's focus. If the content
+ * `isSameData`, only newer, then what was being typed stays too, and tables stay where they were scrolled to.
+ */
+export function refill(element, content, { isSameData = true } = {}) {
   const scrollers = () => [...element.querySelectorAll('.scroll')];
-  const positions = scrollers().map((scroller) => scroller.scrollTop);
+  const positions = isSameData ? scrollers().map(({ scrollLeft, scrollTop }) => [scrollLeft, scrollTop]) : [];
+  const placeOf = (control) => `${control.closest('.card')?.id} ${control.name}`;
+  const controls = () => [...element.querySelectorAll('form :is(input, button)')];
+  const focused = controls().find((control) => control === document.activeElement);
   element.replaceChildren(content);
-  scrollers().forEach((scroller, index) => scroller.scrollTo(0, positions[index] ?? 0));
+  scrollers().forEach((scroller, index) => scroller.scrollTo(...positions[index] ?? [0, 0]));
+  const successor = focused && controls().find((control) => placeOf(control) === placeOf(focused));
+  successor?.focus({ preventScroll: true });
+  if (successor?.matches('input')) {
+    successor.value = isSameData && focused.value !== focused.defaultValue ? focused.value : successor.value;
+    successor.setSelectionRange(successor.value.length, successor.value.length);
+  }
 }
 
 export function note(...text) {
@@ -75,7 +91,8 @@ export function link(address, ...text) {
 
 /** Shows an id, in quotes if spaces at its ends would hide, and keeps right-to-left letters from reordering its neighbours. */
 export function id(text) {
-  return html('bdi', { class: unpadded(text) === text ? 'id' : 'id padded' }, text);
+  const styles = ['id', unpadded(text) !== text && 'padded', text.length > MAX_UNBROKEN_LETTERS && 'long'];
+  return html('bdi', { class: styles.filter(Boolean).join(' ') }, text);
 }
 
 export function accountLink(account, params = {}) {
@@ -83,7 +100,7 @@ export function accountLink(account, params = {}) {
 }
 
 export function idInput(name, placeholder, value) {
-  const exact = { required: true, autocomplete: 'off', spellcheck: 'false' };
+  const exact = { required: true, autocomplete: 'off', spellcheck: 'false', autocapitalize: 'off', title: ID_RULE };
   return html('input', { name, placeholder, value, 'aria-label': placeholder, class: 'id', ...exact });
 }
 
@@ -99,14 +116,25 @@ export function button(text, action) {
   return element;
 }
 
-/** A form of one line, whose action gets the values by name. */
+/** A form of one line, whose action gets the values by name. It may end in a `rule`. */
 export function form(submitText, action, ...inputs) {
   const submitButton = html('button', { class: 'primary' }, submitText);
-  const submit = (event) => {
+  async function submit(element) {
+    const values = Object.fromEntries(new FormData(element));
+    await action(values);
+    // What has been sent is no longer unfinished typing, which the page would wait for and keep.
+    Object.entries(values).forEach(([name, value]) => element.elements[name].setAttribute('value', value));
+  }
+  const onSubmit = (event) => {
     event.preventDefault();
-    whileDisabled(submitButton, () => action(Object.fromEntries(new FormData(event.target))));
+    whileDisabled(submitButton, () => submit(event.target));
   };
-  return html('form', { class: 'inline', submit }, inputs, submitButton);
+  return html('form', { class: 'inline', submit: onSubmit }, inputs, submitButton);
+}
+
+/** Says what a form takes, on a line below it. */
+export function rule(...text) {
+  return html('span', { class: 'hint rule' }, text);
 }
 
 export function toast(text) {
@@ -116,13 +144,17 @@ export function toast(text) {
   toastTimer = setTimeout(() => element.replaceChildren(), TOAST_MS);
 }
 
+/** The attribute `disabled` would take the keyboard's focus away. */
 async function whileDisabled(element, action) {
-  element.disabled = true;
+  if (element.hasAttribute('aria-disabled')) {
+    return;
+  }
+  element.setAttribute('aria-disabled', 'true');
   try {
     await action();
   } catch (error) {
     toast(error.name === 'AbortError' ? 'Cancelled, because the view has changed.' : error.message);
   } finally {
-    element.disabled = false;
+    element.removeAttribute('aria-disabled');
   }
 }

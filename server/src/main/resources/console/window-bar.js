@@ -4,6 +4,7 @@ import { addressWith, currentAddress, go } from './address.js';
 import { Api } from './api.js';
 import { parseTime, plural, time } from './format.js';
 import { whileCurrent } from './liveness.js';
+import { delay, knownStatus } from './status.js';
 import { badge, toast } from './widgets.js';
 
 const bar = document.querySelector('#window-bar');
@@ -37,7 +38,7 @@ export function noteLatestWindow(window) {
 
 function age() {
   if (following) {
-    return whileCurrent(badge('good', 'Live'));
+    return whileCurrent(delay() === null ? badge('good', 'Live') : badge('warning', 'Delayed'));
   }
   if (shown < latest) {
     return badge('warning', `${plural(latest - shown, 'window')} ago`);
@@ -51,14 +52,13 @@ function goTo(window) {
 
 async function goToTime(text) {
   const millis = parseTime(text);
-  const status = await new Api().get('v1/status');
+  const status = await knownStatus(new Api());
   goTo(Math.floor(millis / status.window_ms));
 }
 
 function onChange(input, action) {
   input.addEventListener('change', () => {
     if (input.reportValidity()) {
-      input.blur();
       action(input.value);
     }
   });

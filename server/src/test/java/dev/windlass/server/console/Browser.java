@@ -1,13 +1,15 @@
 package dev.windlass.server.console;
 
 import dev.windlass.server.support.Launch;
-import dev.windlass.server.support.Programs;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.logging.Level;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
@@ -16,35 +18,33 @@ import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.bidi.browsingcontext.BrowsingContext;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.PointerInput;
+import org.openqa.selenium.interactions.PointerInput.Origin;
+import org.openqa.selenium.interactions.Sequence;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
+import org.openqa.selenium.remote.RemoteWebDriver;
 
-/** A headless Chromium, with the steps that a user takes in the console. */
-record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
-    private static final Path SCREENSHOTS = Launch.LAUNCHER.resolveSibling("server/target/screenshots");
+/** A real browser, with the steps that a user takes in the console. */
+record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) implements AutoCloseable {
+    private static final Path SCREENSHOTS = Launch.LAUNCHER.resolveSibling("server/target/screenshots/" + Drivers.NAME);
 
     static Browser start(Path directory) throws IOException {
         Path downloads = Files.createDirectory(directory.resolve("downloads"));
-        ChromeOptions options = new ChromeOptions()
-                .setBinary(Programs.require("chromium").toFile())
-                .addArguments(
-                        "--headless", "--window-size=1400,1150", "--user-data-dir=" + directory.resolve("profile"))
-                .addArguments("--disable-gpu", "--disable-dev-shm-usage", "--disable-quic", "--no-first-run")
-                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync")
-                .setExperimentalOption("prefs", Map.of("download.default_directory", downloads.toString()));
-        // A secured test cluster has just made its own certificate authority.
-        options.setAcceptInsecureCerts(true);
-        if (System.getProperty("user.name").equals("root")) {
-            // Chromium does not start as root with its sandbox.
-            options.addArguments("--no-sandbox");
-        }
-        ChromeDriverService service = new ChromeDriverService.Builder()
-                .usingDriverExecutable(Programs.require("chromedriver").toFile())
-                .build();
-        return new Browser(new ChromeDriver(service, options), downloads);
+        Browser browser = new Browser(Drivers.start(directory, downloads), downloads, new CopyOnWriteArrayList<>());
+        browser.driver.script().addJavaScriptErrorHandler(error -> browser.exceptions.add(error.getText()));
+        browser.useDesktopScreen();
+        return browser;
+    }
+
+    void useDesktopScreen() {
+        new BrowsingContext(driver, driver.getWindowHandle()).setViewport(1400, 1050);
+    }
+
+    void usePhoneScreen() {
+        new BrowsingContext(driver, driver.getWindowHandle()).setViewport(390, 844);
     }
 
     /** Loads a page afresh, as someone does who is sent a link. */
@@ -64,6 +64,35 @@ record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
                 .stream().map(String.class::cast).toList();
     }
 
+    /** Returns a script's result for the first element that a selector finds, which the script knows as {@code element}. */
+    Object evaluate(String selector, String expression) {
+        await(selector);
+        String script = "const element = document.querySelector(arguments[0]); return " + expression;
+        return Objects.requireNonNull(driver.executeScript(script, selector));
+    }
+
+    double measure(String selector, String expression) {
+        return ((Number) evaluate(selector, expression)).doubleValue();
+    }
+
+    /** Moves fingers at the same time, each between two points that are given from an element's centre. */
+    void touch(String selector, Swipe... swipes) {
+        evaluate(selector, "element.scrollIntoView({ block: 'center' }) ?? true");
+        Origin centre = Origin.fromElement(driver.findElement(By.cssSelector(selector)));
+        List<Sequence> fingers = new ArrayList<>();
+        for (Swipe swipe : swipes) {
+            PointerInput finger = new PointerInput(PointerInput.Kind.TOUCH, "finger " + fingers.size());
+            fingers.add(new Sequence(finger, 0)
+                    .addAction(finger.createPointerMove(Duration.ZERO, centre, swipe.fromX, swipe.fromY))
+                    .addAction(finger.createPointerDown(0))
+                    .addAction(finger.createPointerMove(Duration.ofMillis(200), centre, swipe.toX, swipe.toY))
+                    .addAction(finger.createPointerUp(0)));
+        }
+        driver.perform(fingers);
+    }
+
+    record Swipe(int fromX, int fromY, int toX, int toY) {}
+
     /** Waits until a selector finds something, and returns the texts. */
     List<String> await(String selector) {
         RunningCluster.await(selector, () -> !texts(selector).isEmpty());
@@ -74,7 +103,8 @@ record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
         try {
             RunningCluster.await(text, () -> texts(selector).stream().anyMatch(found -> found.contains(text)));
         } catch (AssertionError e) {
-            throw new AssertionError("No '" + text + "' in " + selector + " of " + texts("main, #toast"), e);
+            throw new AssertionError(
+                    "No '" + text + "' in " + selector + " of " + texts("#health, #notice, main, #toast"), e);
         }
     }
 
@@ -95,6 +125,10 @@ record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
         String text = question.getText();
         question.accept();
         return text;
+    }
+
+    void decline() {
+        untilDone("a question", () -> driver.switchTo().alert().dismiss());
     }
 
     /** Replaces what an input holds. */
@@ -137,8 +171,17 @@ record Browser(ChromeDriver driver, Path downloads) implements AutoCloseable {
         Files.write(SCREENSHOTS.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
     }
 
-    /** Returns the errors since the last call: exceptions, breaches of the page's policy, and files that are missing. */
+    /** Returns the errors since the last call: exceptions and, in Chromium, breaches of the page's policy and missing files. */
     List<String> errors() {
+        List<String> errors = new ArrayList<>(exceptions);
+        exceptions.clear();
+        if (driver instanceof ChromeDriver) {
+            errors.addAll(loggedErrors());
+        }
+        return errors;
+    }
+
+    private List<String> loggedErrors() {
         return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
                 .filter(entry -> entry.getLevel().equals(Level.SEVERE))
                 .map(LogEntry::getMessage)

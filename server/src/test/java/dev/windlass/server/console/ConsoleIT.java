@@ -2,7 +2,9 @@ package dev.windlass.server.console;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import dev.windlass.server.console.Browser.Swipe;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -59,8 +62,8 @@ class ConsoleIT {
 
     @Test
     void anAccountLeadsToItsRingAndToWhyAnotherIsInIt() throws IOException {
-        browser.open(home + "#overview?window=" + LAST_SAMPLE_WINDOW);
-        browser.enter("#search input", "cust:4410");
+        browser.open(home + "#ring?window=" + LAST_SAMPLE_WINDOW);
+        browser.enter("main input", "cust:4410");
 
         List<String> drawn = browser.await(ACCOUNTS_DRAWN);
         assertThat(drawn).hasSize(40).containsExactlyInAnyOrderElementsOf(browser.texts("#members td .id"));
@@ -90,7 +93,7 @@ class ConsoleIT {
 
         browser.open(browser.url());
         browser.await(".message", "Not linked in window 20516");
-        browser.enter("#window-time", "2026-03-05 23:59");
+        browser.enter("#window-time", "2026-03-05 23:59:00 UTC");
         browser.await(FIGURES, "5 links");
         assertThat(browser.url()).endsWith("window=20517");
 
@@ -169,19 +172,127 @@ class ConsoleIT {
     }
 
     @Test
+    void aRingWhosePathsAreTooLongStillShowsItsArrivals() throws IOException {
+        publish(IntStream.range(0, 30_000)
+                .mapToObj(at -> "far" + at + ",far" + (at + 1))
+                .toList());
+        publish(List.of("far30000,arrival:1", "far29990,arrival:2"));
+
+        browser.open(home + "#ring?account=far0");
+
+        assertThat(browser.await(ACCOUNTS_DRAWN)).contains("far0", "far30000", "arrival:1", "far29990", "arrival:2");
+        assertThat(browser.texts(".graph line.untraced")).contains("A path leads from far0 to far30000");
+        browser.screenshot("far");
+    }
+
+    @Test
+    void aSearchLeavesAnOldWindow() {
+        publish(List.of("recent:1,recent:2"));
+        browser.open(home + "#ring?account=recent:1&window=" + LAST_SAMPLE_WINDOW);
+        browser.await(".message", "A later one does");
+
+        browser.enter("#search input", "recent:2");
+
+        browser.await("h1", "Ring of recent:2");
+        assertThat(browser.url()).doesNotContain("window");
+    }
+
+    @Test
+    void anIdIsFoundAsItWasExportedOrPasted() {
+        String longest = "x".repeat(128);
+        publish(List.of("0012,'quoted", "0012," + longest));
+        browser.open(home);
+
+        for (String id : List.of("0012", "'quoted", longest)) {
+            browser.enter("#search input", "'" + id);
+            browser.await("h1", "Ring of " + id);
+        }
+        browser.type("main input[name=to]", "'quoted ");
+        browser.click("main form button");
+        browser.await(FIGURES, "2 links");
+
+        browser.enter("main input[name=to]", "misspelt");
+        browser.await(".message", "Account not found");
+    }
+
+    @Test
+    void everyKindHasItsOwnColourAndALongIdIsShownWhole() throws IOException {
+        String hub = "sha256:" + "0123456789abcdef".repeat(4);
+        List<String> kinds = List.of("ip", "card", "device", "wire", "cookie", "iban", "login", "wallet", "visit");
+        long window = ++latestWindow;
+        String time = "," + Duration.ofDays(window).toMillis() + ",";
+        cluster.send(
+                0,
+                "kinds",
+                kinds.stream()
+                        .map(kind -> hub + "," + kind + ":k" + time + kind)
+                        .collect(joining("\n")));
+        cluster.publish(window);
+
+        browser.open(home + "#ring?account=" + hub);
+
+        String colours =
+                "new Set([...element.querySelectorAll('line')].map((line) => getComputedStyle(line).stroke)).size";
+        assertThat(browser.measure(".graph", colours)).isEqualTo(kinds.size());
+        assertThat(
+                        browser.evaluate(
+                                "main",
+                                "[...element.querySelectorAll('td, dd, #members .scroll')].some((cell) => cell.scrollWidth > cell.clientWidth)"))
+                .isEqualTo(false);
+        browser.screenshot("kinds");
+    }
+
+    @Test
+    void onAPhoneThePictureFollowsFingersAndTablesStayPut() throws IOException {
+        browser.usePhoneScreen();
+        try {
+            browser.open(home + "#ring?account=cust:4410");
+            String focus = ".graph .marked";
+            String place = "element.transform.baseVal[0].matrix.";
+            String spread = "element.x1.baseVal.value - element.x2.baseVal.value";
+            browser.await(focus + "[transform]");
+            double top = browser.measure(focus, place + "f");
+            double length = browser.measure(".graph line", spread);
+            assertThat(browser.measure(".graph-foot .joined", "element.scrollWidth - element.clientWidth"))
+                    .isZero();
+            assertThat(browser.measure("html", "element.scrollWidth")).isLessThanOrEqualTo(390);
+
+            browser.touch(".graph svg", new Swipe(0, -50, 0, 50));
+            assertThat(browser.measure(focus, place + "f")).isCloseTo(top + 100, within(2.0));
+            browser.touch(".graph svg", new Swipe(-40, 0, -80, 0), new Swipe(40, 0, 80, 0));
+            assertThat(browser.measure(".graph line", spread) / length).isCloseTo(2, within(0.1));
+            browser.click("drawing", "Fit");
+            browser.screenshot("phone-ring");
+            browser.touch(".graph a[href*='to=card%3A0071'] circle", new Swipe(0, 0, 0, 0));
+            browser.await("#steps");
+
+            browser.open(home + "#cluster");
+            browser.evaluate("#nodes .scroll", "(element.className += ' old', element.scrollLeft = 60)");
+            assertThat(browser.measure("#nodes .scroll:not(.old)", "element.scrollLeft"))
+                    .isEqualTo(60);
+            browser.screenshot("phone-cluster");
+        } finally {
+            browser.useDesktopScreen();
+        }
+    }
+
+    @Test
     void aWatchlistShowsItsRingsGrowing() throws IOException {
         publish(List.of("mule:1,mule:2"));
         browser.open(home + "#ring?account=mule:2");
         browser.click(".heading button");
         browser.enter("#watchlists input[name=name]", "no spaces");
-        browser.await("#toast", "is not valid");
+        assertThat(browser.evaluate("#watchlists input[name=name]", "element.validity.patternMismatch"))
+                .isEqualTo(true);
+        browser.await("#watchlists .rule", "up to 64 letters");
         browser.enter("#watchlists input[name=name]", "case-17");
         browser.await("#watched tr", "mule:2mule:12");
 
         long window = publish(List.of("mule:1,mule:3"));
-        browser.await("#changes tr", window + "mule:22 → 3+1");
+        String change = window + LocalDate.ofEpochDay(window).toString() + " 00:00:00mule:22 → 3+1";
+        browser.await("#changes tr", change);
         browser.open(browser.url());
-        browser.await("#changes tr", window + "mule:22 → 3+1");
+        browser.await("#changes tr", change);
         browser.screenshot("watchlist");
 
         browser.click(".heading button");
@@ -233,6 +344,9 @@ class ConsoleIT {
         browser.click("#health");
         browser.await(FIGURES, "1 of 1");
         assertThat(browser.texts("#nodes td")).contains("up", "coordinator, serves this page");
+        browser.await(
+                "#next-window",
+                "until the watermark reaches " + LocalDate.ofEpochDay(latestWindow + 2) + " 00:00:00 UTC");
         assertThat(browser.texts("#lag .bars a")).isNotEmpty();
         browser.screenshot("cluster");
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 
 /** Holds what the console says to what is so, while its user does not wait, pastes ids, selects text or comes back late. */
 class TruthfulConsoleIT {
@@ -105,12 +106,12 @@ class TruthfulConsoleIT {
     void aWatchlistShowsChangesFromLongAgo() throws IOException {
         watch("old", "old:1");
         watch("quiet", "nobody");
-        long window = publish("old:1,old:2");
+        publish("old:1,old:2");
         latestWindow += 200;
         publish("3,4");
 
         browser.open(home + "#watchlists?name=old");
-        browser.await("#changes tr", window + "old:10 → 2+2");
+        browser.await("#changes tr", "old:10 → 2+2");
         browser.screenshot("old-changes");
         browser.open(home + "#watchlists?name=quiet");
         browser.await("#changes", "No ring grew while it was watched, up to window");
@@ -146,6 +147,7 @@ class TruthfulConsoleIT {
     @Test
     void aChangeIsReportedAsRefusedOnlyIfItWas(@TempDir Path directory) throws IOException {
         try (RunningCluster secured = RunningCluster.create(directory, 1, "--secure", "--clock", "manual")) {
+            secured.send(0, "one", "7,8,0");
             secured.publish(0);
             secured.ask(0, node -> node.post("/v1/watchlists/theirs/add", "{\"accounts\": [7]}"))
                     .text();
@@ -158,8 +160,21 @@ class TruthfulConsoleIT {
             browser.await("#watchlists tr", "theirsfirst-admin1");
             browser.screenshot("owners");
             browser.click("watchlists", "theirs");
+            browser.await("#watched", "Only first-admin or an administrator");
+            assertThat(browser.texts("main button")).containsExactly("Export CSV");
+            browser.click("nav a[href='#hubs']");
+            browser.await("#busiest td", "7");
+            assertThat(browser.texts("main button")).containsExactly("Export CSV");
 
+            // The list changes hands while its page is open.
+            browser.click("nav a[href='#watchlists']");
+            browser.type("#watchlists input[name=account]", "7");
+            browser.enter("#watchlists input[name=name]", "mine");
+            browser.await("#watched button", "Remove");
+            secured.ask(0, node -> node.post("/v1/watchlists/mine/owner", "{\"owner\": \"first-admin\"}"))
+                    .text();
             browser.click("watched", "Remove");
+            browser.confirm();
             browser.await("#toast", "belongs to first-admin");
             assertThat(browser.texts("#toast").getFirst()).doesNotContain("may or may not");
 
@@ -167,6 +182,7 @@ class TruthfulConsoleIT {
             node.destroyForcibly();
             node.onExit().join();
             browser.click("watched", "Remove");
+            browser.confirm();
             browser.await("#toast", "may or may not have been made");
             browser.await("#changes", "Not live");
             browser.open("about:blank");
@@ -188,6 +204,77 @@ class TruthfulConsoleIT {
         browser.click("#earlier");
         browser.await("#watched", "In window " + before);
         browser.await("#watched tr", "size:1size:12");
+    }
+
+    @Test
+    void aLinkToOneWindowListsNoLaterChanges() {
+        watch("shared", "shared:1");
+        long window = publish("shared:1,shared:2");
+        publish("shared:2,shared:3");
+        browser.open(home + "#watchlists?name=shared&window=" + window);
+        browser.await("#changes .hint", "up to window " + window);
+
+        publish("shared:3,shared:4");
+        browser.await("#window-age", "2 windows ago");
+
+        assertThat(browser.texts("#changes tbody tr"))
+                .singleElement()
+                .asString()
+                .endsWith("shared:10 → 2+2");
+    }
+
+    @Test
+    void removingAnAccountAsksFirstAndKeepsItsChanges() {
+        watch("leaving", "leaving:1");
+        publish("leaving:1,leaving:2");
+        browser.open(home + "#watchlists?name=leaving");
+        browser.click("watched", "Remove");
+        browser.decline();
+        assertThat(accountsOf("/v1/watchlists/leaving")).containsExactly("leaving:1");
+
+        browser.click("watched", "Remove");
+        assertThat(browser.confirm()).contains("leaving:1");
+
+        browser.await("#watched", "The list is empty");
+        browser.await("#changes tr", "leaving:10 → 2+2");
+    }
+
+    @Test
+    void aFormKeepsTheFocusForTheNextId() {
+        watch("typing", "typed:1");
+        browser.open(home + "#watchlists?name=typing");
+        browser.enter("#watched input", "typed:2");
+        browser.await("#watched td", "typed:2");
+
+        browser.driver().switchTo().activeElement().sendKeys("typed:3" + Keys.ENTER);
+
+        browser.await("#watched td", "typed:3");
+        assertThat(accountsOf("/v1/watchlists/typing")).containsExactly("typed:1", "typed:2", "typed:3");
+        browser.await("#window-age", "Live");
+    }
+
+    @Test
+    void accountsAreDeniedAndWatchedBeforeTheFirstWindow(@TempDir Path directory) throws IOException {
+        try (RunningCluster fresh = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            browser.open("http://127.0.0.1:" + fresh.port() + "/#hubs");
+            deny("early");
+            browser.await("#deny-list tr", "earlynot seen yet");
+            browser.screenshot("before-first-window");
+            browser.click("nav a[href='#watchlists']");
+            browser.type("#watchlists input[name=account]", "ann");
+            browser.enter("#watchlists input[name=name]", "first");
+            browser.await("#watched tr", "annnot seen yet");
+
+            assertThat(fresh.send(0, "first", "early,ann,0\nann,bob,0")
+                            .get("accepted")
+                            .asInt())
+                    .isOne();
+            fresh.publish(0);
+
+            browser.await("#watched tr", "annann2");
+            browser.await("#changes tr", "ann0 → 2+2");
+            browser.open("about:blank");
+        }
     }
 
     @Test
