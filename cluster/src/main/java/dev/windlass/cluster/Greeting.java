@@ -2,15 +2,24 @@ package dev.windlass.cluster;
 
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
  * The first bytes on a connection between nodes, which show that both ends are in one cluster and understand each other.
- * Each node speaks a range of protocol versions, and the two ranges must overlap. This layout never changes.
+ * Each node speaks a range of protocol versions, and the two ranges must overlap.
+ *
+ * @param firstList the sender's {@link NodeList#cluster}
+ * @param cluster the sender's {@link ClusterIdentity}, unless it has none yet
  */
-public final class Greeting {
-    public static final int BYTES = 32;
+public record Greeting(int sender, long firstList, Optional<UUID> cluster) {
+    public static final int BYTES = 48;
+
+    /** These first bytes hold the versions, and their layout never changes. */
+    public static final int VERSION_BYTES = 12;
 
     private static final int MAGIC = 0x574e_444c;
+    private static final UUID NO_CLUSTER = new UUID(0, 0);
 
     /** Raised by a release that adds something which a later one may come to depend on. */
     static final int NEWEST_VERSION = 4;
@@ -18,10 +27,9 @@ public final class Greeting {
     /** Raised by a release that can no longer work beside nodes which lack what a version added. */
     static final int OLDEST_VERSION = 4;
 
-    private Greeting() {}
-
-    /** Returns what this node sends on connecting to a port of another. */
+    /** Returns what this node sends on a connection with another. */
     public static byte[] of(NodeConfig config, int receiver, Port port) {
+        UUID cluster = config.identity().get().orElse(NO_CLUSTER);
         return ByteBuffer.allocate(BYTES)
                 .putInt(MAGIC)
                 .putInt(NEWEST_VERSION)
@@ -30,34 +38,56 @@ public final class Greeting {
                 .putInt(port.offset())
                 .putInt(receiver)
                 .putInt(config.id())
+                .putLong(cluster.getMostSignificantBits())
+                .putLong(cluster.getLeastSignificantBits())
                 .array();
     }
 
-    /** Checks a greeting that arrived on one of this node's ports, and returns its sender. */
-    public static int check(ByteBuffer greeting, NodeConfig config, Port port) throws ProtocolException {
-        NodeList list = config.known().list();
-        require(checkAnyCluster(greeting, config, port) == list.cluster(), "it was started with another list of nodes");
-        int sender = greeting.getInt();
-        require(sender >= 0 && sender < NodeList.MAX_NODES, "it claims to be node " + sender);
-        return sender;
-    }
-
-    /** Checks a greeting up to its sender, who may not know its cluster yet, and returns the cluster that it names. */
-    public static long checkAnyCluster(ByteBuffer greeting, NodeConfig config, Port port) throws ProtocolException {
-        require(greeting.getInt() == MAGIC, "it is not a Windlass node");
-        int newest = greeting.getInt();
+    /** Checks the start of a greeting. An older release's is shorter, so this must not wait for the rest. */
+    public static void checkVersions(ByteBuffer start) throws ProtocolException {
+        require(start.getInt() == MAGIC, "it is not a Windlass node");
+        int newest = start.getInt();
         require(
                 newest >= OLDEST_VERSION,
                 "it speaks protocol version " + newest + ", and this node needs at least version " + OLDEST_VERSION);
-        int oldest = greeting.getInt();
+        int oldest = start.getInt();
         require(
                 oldest <= NEWEST_VERSION,
                 "it needs at least protocol version " + oldest + ", and this node speaks version " + NEWEST_VERSION);
-        long cluster = greeting.getLong();
-        require(greeting.getInt() == port.offset(), "it meant to reach another port");
-        int receiver = greeting.getInt();
+    }
+
+    /** Reads a greeting that is meant for this node, whichever cluster it is from. */
+    public static Greeting read(ByteBuffer bytes, NodeConfig config, Port port) throws ProtocolException {
+        checkVersions(bytes);
+        long firstList = bytes.getLong();
+        require(bytes.getInt() == port.offset(), "it meant to reach another port");
+        int receiver = bytes.getInt();
         require(receiver == config.id(), "it meant to reach node " + receiver + ", and this is node " + config.id());
-        return cluster;
+        int sender = bytes.getInt();
+        require(sender >= 0 && sender < NodeList.MAX_NODES, "it claims to be node " + sender);
+        UUID cluster = new UUID(bytes.getLong(), bytes.getLong());
+        return new Greeting(sender, firstList, cluster.equals(NO_CLUSTER) ? Optional.empty() : Optional.of(cluster));
+    }
+
+    /** Checks all of a greeting, and returns its sender. */
+    public static int check(ByteBuffer bytes, NodeConfig config, Port port) throws ProtocolException {
+        Greeting greeting = read(bytes, config, port);
+        greeting.requireSameList(config);
+        greeting.requireSameCluster(config);
+        return greeting.sender();
+    }
+
+    /** A node that is joining fails this until it has heard the cluster's list. */
+    public void requireSameList(NodeConfig config) throws ProtocolException {
+        require(firstList == config.known().list().cluster(), "it was started with another list of nodes");
+    }
+
+    /** This passes while either side has no identity, so a connection that lasts must ask again. */
+    public void requireSameCluster(NodeConfig config) throws OtherClusterException {
+        if (config.identity().conflictsWith(cluster)) {
+            throw new OtherClusterException(
+                    sender, cluster.orElseThrow(), config.identity().get().orElseThrow());
+        }
     }
 
     private static void require(boolean condition, String reason) throws ProtocolException {

@@ -13,6 +13,7 @@ public final class KnownNodes {
     private static final Logger LOG = LoggerFactory.getLogger(KnownNodes.class);
     private static final long WAIT_MILLIS = 1_000;
 
+    private final ClusterIdentity identity = new ClusterIdentity();
     private final int id;
     private final NodeList configured;
     private final List<BiConsumer<NodeList, NodeList>> listeners = new CopyOnWriteArrayList<>();
@@ -28,6 +29,10 @@ public final class KnownNodes {
         this.configured = configured;
         this.list = configured;
         this.lineup = configured.lineup();
+    }
+
+    public ClusterIdentity identity() {
+        return identity;
     }
 
     /** Returns the list that this process was started with. */

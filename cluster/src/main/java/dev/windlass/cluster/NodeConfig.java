@@ -45,6 +45,10 @@ public record NodeConfig(int id, KnownNodes known, Path dataDir, String bindAddr
         return new NodeConfig(id, addresses, dataDir, LOOPBACK);
     }
 
+    public ClusterIdentity identity() {
+        return known.identity();
+    }
+
     public NodeAddress self() {
         return known.configured().addressOf(id);
     }

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
  * One version of a cluster's list of nodes. Version 0 is the one that a node is started with. Later ones are agreed in
  * the metadata, and each replaces all earlier ones.
  *
- * @param cluster names the cluster, and stays as it was in version 0
+ * @param cluster a hash of version 0, which all later ones keep. A later cluster at the same addresses has the same hash, and
+ *     only its {@link ClusterIdentity} differs
  * @param voterChanges how often the voters' number or addresses have changed
  * @param entries every node that there has ever been, by id
  * @param step the change that has been announced and has not begun

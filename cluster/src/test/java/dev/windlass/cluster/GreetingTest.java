@@ -29,7 +29,7 @@ class GreetingTest {
         ByteBuffer greeting = ByteBuffer.wrap(Greeting.of(node(1), 0, Port.ENGINE))
                 .putInt(4, newest)
                 .putInt(8, oldest);
-        return Greeting.check(greeting, node(0), Port.ENGINE);
+        return Greeting.read(greeting, node(0), Port.ENGINE).sender();
     }
 
     private static NodeConfig node(int id) {

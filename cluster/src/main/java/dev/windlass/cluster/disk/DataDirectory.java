@@ -9,7 +9,10 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,6 +25,9 @@ import java.util.regex.Pattern;
  *
  * <p>A directory of an earlier format gets this release's by one atomic rename, before anything else is written to it.
  * Each stored record has its own version, so nothing more needs converting.
+ *
+ * <p>A {@link ClusterStamp} names its cluster. Earlier formats have one only among the ledgers, and that is read at every start,
+ * so an upgrade has no step that must be finished.
  */
 public final class DataDirectory implements Closeable {
     private static final int OLDEST_FORMAT = 1;
@@ -52,11 +58,24 @@ public final class DataDirectory implements Closeable {
             if (!tryLock(lock)) {
                 throw new IOException("The data directory " + directory + " is in use by a running node");
             }
-            return new DataDirectory(lock, config, claim(config));
+            Path marker = claim(config);
+            bindToCluster(config);
+            return new DataDirectory(lock, config, marker);
         } catch (IOException e) {
             lock.close();
             throw e;
         }
+    }
+
+    public static Path ledgersIn(Path directory) {
+        return directory.resolve("ledgers");
+    }
+
+    /** Returns the cluster that a directory belongs to, if any. One that has been put together from several has more. */
+    public static Set<UUID> clustersOf(Path directory) throws IOException {
+        Set<UUID> clusters = new LinkedHashSet<>(new ClusterStamp(directory).read());
+        clusters.addAll(new ClusterStamp(ledgersIn(directory)).read());
+        return clusters;
     }
 
     public Optional<NodeList> nodeList() throws IOException {
@@ -112,6 +131,13 @@ public final class DataDirectory implements Closeable {
         Path created = Files.createFile(markerOf(config, ownerWithSize(config)));
         DurableFiles.sync(directory);
         return created;
+    }
+
+    private static void bindToCluster(NodeConfig config) throws IOException {
+        for (UUID cluster : clustersOf(config.dataDir())) {
+            config.identity().bind(cluster, "Some of the data in " + config.dataDir());
+        }
+        config.identity().keepIn(new ClusterStamp(config.dataDir())::write);
     }
 
     private static Path markerOf(NodeConfig config, String owner) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.metadata.IdentityRecord;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Where each ledger's copies are, in ZooKeeper, with an index for each node so that none has to read it all.
  *
  * <pre>
- * /ledgers                      the format and the cluster's random name
+ * /ledgers                      the format and the cluster's identity; see {@link IdentityRecord}
  * /ledgers/records/ID           see {@link LedgerRecords}
  * /ledgers/nodes                see {@link NodeRegister}
  * /ledgers/nodes/N/ID           node N has, or once had, a copy of the ledger; if it is the only one, the last entry
@@ -47,8 +48,8 @@ import org.jspecify.annotations.Nullable;
  * A record and its index entries change in one transaction.
  */
 final class Catalog implements AutoCloseable {
-    private static final String ROOT = "/ledgers";
-    private static final String RECORDS = ROOT + "/records";
+    private static final String ROOT = IdentityRecord.PATH;
+    private static final String RECORDS = IdentityRecord.LEDGERS_PATH;
     static final String NODES = ROOT + "/nodes";
     private static final String FORMAT = "1 ";
     private static final int ANY_VERSION = -1;
@@ -68,13 +69,15 @@ final class Catalog implements AutoCloseable {
         session = new CatalogSession(new ZooKeeperClient(config));
     }
 
-    /** Sets the catalog up unless another node has, and returns the cluster's name. It waits for ZooKeeper. */
+    /** Sets the catalog up unless another node has, and binds this node to its cluster. It waits for ZooKeeper. */
     String join() throws IOException, InterruptedException {
         String root = Futures.awaitZooKeeper(() -> session.call(this::readOrCreateRoot));
         if (!root.startsWith(FORMAT)) {
             throw new IOException("The ledger catalog was written by a newer version of Windlass");
         }
-        return root.substring(FORMAT.length());
+        UUID cluster = IdentityRecord.parse(root);
+        known.identity().bind(cluster, "The voters' metadata");
+        return cluster.toString();
     }
 
     CompletableFuture<Versioned<LedgerMetadata>> create(LedgerMetadata metadata) {

@@ -1,11 +1,13 @@
 package dev.windlass.cluster.ledgers;
 
 import com.scurrilous.circe.checksum.Crc32cIntChecksum;
+import dev.windlass.cluster.disk.ClusterStamp;
 import dev.windlass.cluster.disk.DurableFiles;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.apache.bookkeeper.common.util.nativelib.NativeUtils;
 import org.rocksdb.NativeLibraryLoader;
 
@@ -19,32 +21,29 @@ import org.rocksdb.NativeLibraryLoader;
  * </pre>
  */
 final class StoreDirectory {
-    private static final String CLUSTER_PREFIX = "cluster-";
     private static final String STORE_PREFIX = "store-";
     private static final String STORE = STORE_PREFIX + 1;
 
     private final Path root;
 
     /** Refuses another cluster's store, since the bookie would delete every ledger that the catalog does not know. */
-    StoreDirectory(Path root, String cluster) throws IOException {
+    StoreDirectory(Path root, String clusterName) throws IOException {
+        UUID cluster = UUID.fromString(clusterName);
         this.root = root;
         DurableFiles.createDirectories(root);
-        Path stamp = root.resolve(CLUSTER_PREFIX + cluster);
+        ClusterStamp stamp = new ClusterStamp(root);
+        if (!stamp.read().stream().allMatch(cluster::equals)) {
+            throw new IOException("The ledgers in " + root
+                    + " are not in this cluster's catalog. Either they are another cluster's, or the voters have"
+                    + " lost their metadata. Restore that, or remove the directory to start without them.");
+        }
         for (Path file : DurableFiles.list(root)) {
             String name = file.getFileName().toString();
-            if (name.startsWith(CLUSTER_PREFIX) && !file.equals(stamp)) {
-                throw new IOException("The ledgers in " + root
-                        + " are not in this cluster's catalog. Either they are another cluster's, or the voters have"
-                        + " lost their metadata. Restore that, or remove the directory to start without them.");
-            }
             if (name.startsWith(STORE_PREFIX) && !name.equals(STORE)) {
                 throw new IOException(file + " was written by a newer version of Windlass");
             }
         }
-        if (Files.notExists(stamp)) {
-            Files.createFile(stamp);
-            DurableFiles.sync(root);
-        }
+        stamp.write(cluster);
     }
 
     Path store() {

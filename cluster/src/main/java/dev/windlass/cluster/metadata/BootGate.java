@@ -2,14 +2,17 @@ package dev.windlass.cluster.metadata;
 
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.OtherClusterException;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.metadata.Answers.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,12 +21,16 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds a voter back until its history has every write that it may ever have helped to confirm. */
+/**
+ * Holds a voter back until its history has every write that it may ever have helped to confirm. Positions order only the
+ * histories of one cluster, so a voter of another is neither counted nor copied.
+ */
 final class BootGate {
     private static final Logger LOG = LoggerFactory.getLogger(BootGate.class);
     private static final long RETRY_MILLIS = 100;
 
     private final RareLog progress = RareLog.afterAWhile(LOG);
+    private final RareLog strangers = new RareLog(LOG);
     private final NodeConfig config;
     private final Electorate electorate;
     private final History history;
@@ -41,21 +48,35 @@ final class BootGate {
     boolean pass(Image own) throws IOException, InterruptedException {
         boolean afterBarrier = false;
         while (config.ownElectorate().equals(Optional.of(electorate))) {
-            Poll poll = poll(afterBarrier);
-            if (poll.needsBarrier()) {
+            Answers answers = askOthers();
+            Optional<UUID> cluster = config.identity().get().or(answers::prevailingCluster);
+            if (IdentityRecord.isMissingFrom(own.tree(), cluster)) {
+                // It ends before the cluster began, or is that of a cluster which never stored anything.
+                history.disown();
+            }
+            Poll poll = poll(answers.standingsIn(cluster), afterBarrier);
+            if (cluster.isEmpty() && answers.areDivided()) {
+                progress.warn("Node " + config.id() + " cannot tell which cluster to join: the other voters' data"
+                        + " directories belong to different ones");
+            } else if (poll.needsBarrier()) {
                 afterBarrier = commitBarrier();
                 continue;
             } else if (poll.answers().size() < poll.answersNeeded()) {
                 progress.info("Before it votes, node %d must hear from %d of the %d voters. No answer yet from nodes %s"
                         .formatted(config.id(), poll.answersNeeded(), poll.voters(), poll.silentVoters()));
             } else if (poll.showsLoss()
-                    || (electorate.number() > 0 && poll.newest().position() == 0)) {
-                throw new IOException("The metadata in " + history.root() + " is damaged, and no other voter has a "
-                        + "whole copy. Restore a majority of the voters' data directories");
+                    || ((cluster.isPresent() || electorate.number() > 0)
+                            && poll.newest().position() == 0)) {
+                throw new IOException("The metadata in " + history.root() + " is damaged, missing or unreadable, and no"
+                        + " other voter has a whole copy. Restore a majority of the voters' data directories");
             } else {
                 Standing newest = poll.newest();
-                Optional<Image> image = newest.position() == own.position() ? Optional.of(own) : copyFrom(newest);
+                Optional<Image> image =
+                        newest.position() == history.position() ? Optional.of(own) : copyFrom(newest, cluster);
                 if (image.isPresent()) {
+                    if (cluster.isPresent()) {
+                        config.identity().bind(cluster.get(), "The other voters' metadata");
+                    }
                     history.restart(image.get(), poll.promisedEpoch());
                     return true;
                 }
@@ -65,20 +86,28 @@ final class BootGate {
         return false;
     }
 
-    private Poll poll(boolean afterBarrier) throws InterruptedException {
-        List<Callable<Standing>> questions = IntStream.range(
+    private Answers askOthers() throws InterruptedException {
+        List<Callable<Answer>> questions = IntStream.range(
                         0, electorate.voters().size())
                 .filter(voter -> voter != config.id())
-                .<Callable<Standing>>mapToObj(voter -> () -> GateProtocol.askStanding(config, electorate, voter))
+                .<Callable<Answer>>mapToObj(voter -> () -> GateProtocol.askStanding(config, electorate, voter))
                 .toList();
-        List<Standing> answers = new ArrayList<>(List.of(history.standing(config.id(), false)));
+        List<Answer> answers = new ArrayList<>();
         try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<Standing> answer : askers.invokeAll(questions)) {
+            for (Future<Answer> answer : askers.invokeAll(questions)) {
                 if (answer.state() == Future.State.SUCCESS) {
                     answers.add(answer.resultNow());
+                } else if (answer.exceptionNow() instanceof OtherClusterException other) {
+                    strangers.warn("Node " + config.id() + " does not count a voter: " + other.getMessage());
                 }
             }
         }
+        return new Answers(electorate.voters().size(), answers);
+    }
+
+    private Poll poll(List<Standing> others, boolean afterBarrier) {
+        List<Standing> answers = new ArrayList<>(others);
+        answers.add(history.standing(config.id(), false));
         // So that a voter whose files turn out to be damaged is not the one chosen every time.
         Collections.shuffle(answers);
         return new Poll(electorate.voters().size(), electorate.number() > 0, answers, afterBarrier);
@@ -94,13 +123,13 @@ final class BootGate {
         }
     }
 
-    private Optional<Image> copyFrom(Standing source) throws IOException {
+    private Optional<Image> copyFrom(Standing source, Optional<UUID> cluster) throws IOException {
         Path copy = history.root().resolve("copy");
         DurableFiles.deleteTree(copy);
         try {
             GateProtocol.copyHistory(config, electorate, source.voter(), History.directoryIn(copy));
             Image image = Image.read(copy);
-            if (image.position() >= source.position()) {
+            if (image.position() >= source.position() && !IdentityRecord.isMissingFrom(image.tree(), cluster)) {
                 LOG.info(
                         "Node {} caught up with node {}'s metadata, from 0x{} to 0x{}",
                         config.id(),
@@ -109,7 +138,8 @@ final class BootGate {
                         Long.toHexString(image.position()));
                 return Optional.of(image);
             }
-            progress.warn("The metadata copied from node " + source.voter() + " is incomplete. Asking again");
+            progress.warn("The metadata copied from node " + source.voter()
+                    + " is incomplete, or not this cluster's. Asking again");
         } catch (IOException e) {
             progress.warn("Could not copy the metadata from node " + source.voter() + ". Asking again: " + e);
         } finally {

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.ClusterIdentity;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
@@ -44,16 +45,16 @@ final class EmbeddedServer extends QuorumPeer {
     private boolean abstaining;
     private long leaderlessSinceMillis = Time.currentElapsedTime();
 
-    private EmbeddedServer(Patience patience, History history) throws IOException {
+    private EmbeddedServer(Patience patience, History history, ClusterIdentity identity) throws IOException {
         this.patience = patience;
         this.pace = new LeaderPace(patience);
         this.history = history;
         this.writer = new HistoryWriter(history);
-        this.database = new Replica(writer);
+        this.database = new Replica(writer, identity);
     }
 
     static EmbeddedServer start(NodeConfig config, Electorate electorate, History history) throws IOException {
-        EmbeddedServer server = new EmbeddedServer(Patience.of(config), history);
+        EmbeddedServer server = new EmbeddedServer(Patience.of(config), history, config.identity());
         InetSocketAddress clientAddress = config.listenAddress(Port.ZOOKEEPER_CLIENT);
         ZooKeeperSettings.applyTo(server, server.patience);
         server.setDaemon(true);

@@ -3,6 +3,7 @@ package dev.windlass.cluster.metadata;
 import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.OtherClusterException;
 import dev.windlass.cluster.Port;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -11,12 +12,17 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.UUID;
 
-/** One conversation with a {@link GateServer}: a {@link Greeting}, a question, and the answer. */
+/** One conversation with a {@link GateServer}: a {@link Greeting} and a question, then a greeting and the answer. */
 final class GateCall implements Closeable {
     private final Socket socket;
     private final DataInputStream in;
+    private final Optional<UUID> cluster;
 
+    /** Fails with an {@link OtherClusterException} if the peer is of another cluster. */
     GateCall(NodeConfig config, int peer, NodeAddress address, GateQuestion question, int timeoutMillis)
             throws IOException {
         socket = config.unconnectedSocket();
@@ -28,10 +34,26 @@ final class GateCall implements Closeable {
             GateQuestion.MESSAGE.write(out, question);
             out.flush();
             in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+            Greeting reply = readGreeting(in, config);
+            reply.requireSameCluster(config);
+            cluster = reply.cluster();
         } catch (IOException e) {
             socket.close();
             throw e;
         }
+    }
+
+    static Greeting readGreeting(DataInputStream in, NodeConfig config) throws IOException {
+        byte[] bytes = new byte[Greeting.BYTES];
+        in.readFully(bytes, 0, Greeting.VERSION_BYTES);
+        Greeting.checkVersions(ByteBuffer.wrap(bytes));
+        in.readFully(bytes, Greeting.VERSION_BYTES, bytes.length - Greeting.VERSION_BYTES);
+        return Greeting.read(ByteBuffer.wrap(bytes), config, Port.BOOT_GATE);
+    }
+
+    /** Returns the peer's cluster, if it has one. */
+    Optional<UUID> cluster() {
+        return cluster;
     }
 
     /** Reads the next message of the answer. */

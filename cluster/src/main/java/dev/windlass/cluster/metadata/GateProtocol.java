@@ -24,11 +24,11 @@ final class GateProtocol {
 
     private GateProtocol() {}
 
-    static Standing askStanding(NodeConfig config, Electorate electorate, int voter) throws IOException {
+    static Answers.Answer askStanding(NodeConfig config, Electorate electorate, int voter) throws IOException {
         var question = new GateQuestion.AskStanding(GateQuestion.Voter.of(electorate));
         try (GateCall call =
                 new GateCall(config, voter, electorate.voters().get(voter), question, STANDING_TIMEOUT_MILLIS)) {
-            return call.read(STANDING);
+            return new Answers.Answer(call.cluster(), call.read(STANDING));
         }
     }
 

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
@@ -83,15 +82,18 @@ final class GateServer implements Closeable {
     }
 
     private void converse(Socket socket) throws IOException {
+        socket.setTcpNoDelay(true);
         socket.setSoTimeout(QUESTION_TIMEOUT_MILLIS);
         DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         DataOutputStream out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-        byte[] greeting = new byte[Greeting.BYTES];
-        in.readFully(greeting);
-        Greeting.checkAnyCluster(ByteBuffer.wrap(greeting), config, Port.BOOT_GATE);
+        Greeting caller = GateCall.readGreeting(in, config);
         GateQuestion question = GateQuestion.MESSAGE.read(in, MAX_QUESTION_BYTES);
+        // Even a node of another cluster is greeted, since that is how it learns that it is out of place.
+        out.write(Greeting.of(config, caller.sender(), Port.BOOT_GATE));
+        out.flush();
+        caller.requireSameCluster(config);
         if (!(question instanceof GateQuestion.ExchangeLists)) {
-            Greeting.check(ByteBuffer.wrap(greeting), config, Port.BOOT_GATE);
+            caller.requireSameList(config);
         }
         switch (question) {
             case GateQuestion.AskStanding(GateQuestion.Voter from) -> {
@@ -104,7 +106,8 @@ final class GateServer implements Closeable {
                     GateProtocol.writeFiles(out, history.parts());
                 }
             }
-            case GateQuestion.ExchangeLists lists -> PeerCalls.answerLists(lists, out, config.known());
+            case GateQuestion.ExchangeLists lists ->
+                PeerCalls.answerLists(lists, caller.cluster(), out, config.known());
             case GateQuestion.Restart _ -> PeerCalls.answerRestart(out, config.known());
         }
         out.flush();

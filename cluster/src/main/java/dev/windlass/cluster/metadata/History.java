@@ -3,6 +3,8 @@ package dev.windlass.cluster.metadata;
 import dev.windlass.cluster.disk.DurableFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +12,7 @@ import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.slf4j.LoggerFactory;
 
 /**
  * A voter's disk: one snapshot, the logs after it, and the epoch that the voter has promised.
@@ -28,6 +31,9 @@ final class History {
     private final Object snapshotLock = new Object();
     private volatile long snapshotPosition;
     private volatile long position;
+
+    /** Whether a file could not be read at all, so that it may hold writes beyond the position. */
+    private volatile boolean unreadable;
 
     History(Path root) {
         this.root = root;
@@ -76,7 +82,7 @@ final class History {
 
     Standing standing(int voter, boolean active) {
         // Read in the opposite order to that in which they grow, so that a sound disk never seems to have lost a write.
-        long once = reached.get();
+        long once = unreadable ? Math.max(reached.get(), position + 1) : reached.get();
         return new Standing(voter, position, once, promisedEpoch(), active);
     }
 
@@ -85,9 +91,15 @@ final class History {
         DurableFiles.createDirectories(directory);
         promised.load();
         reached.load();
+        unreadable = !isReadable();
         Image image = Image.read(root);
         position = image.position();
         return image;
+    }
+
+    /** Has the disk count as empty. Its files stay until another history takes their place. */
+    void disown() {
+        position = 0;
     }
 
     /** Fails unless there is room for a snapshot and a log. Only a real write shows a quota or a failing device. */
@@ -114,6 +126,7 @@ final class History {
             }
         }
         position = image.position();
+        unreadable = false;
         reached.set(position);
         DurableFiles.syncTree(root);
     }
@@ -156,6 +169,19 @@ final class History {
             // Left unsynced: a mark that falls behind in a power cut only claims less.
             reached.set(synced);
         }
+    }
+
+    /** ZooKeeper's readers take an error of the disk for the end of a log. */
+    private boolean isReadable() throws IOException {
+        for (Path part : parts()) {
+            try (InputStream file = Files.newInputStream(part)) {
+                file.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException e) {
+                LoggerFactory.getLogger(History.class).warn("{} cannot be read: {}", part, e.toString());
+                return false;
+            }
+        }
+        return true;
     }
 
     private Path writeSnapshot(Snapshot state) throws IOException {

@@ -8,6 +8,7 @@ import dev.windlass.cluster.NodeList;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Both ends of the conversations on the gate's port that any two nodes may have. They need no quorum. */
@@ -19,9 +20,20 @@ public final class PeerCalls {
     /**
      * What a peer says of itself.
      *
+     * @param cluster its identity, if it has one
      * @param list its list of nodes, unless it knows only the one that it was started with
      */
-    public record Introduction(Optional<NodeList> list, boolean waitingToJoin) {}
+    public record Introduction(Optional<UUID> cluster, Optional<NodeList> list, boolean waitingToJoin) {
+        /** A node that takes a cluster's list belongs to that cluster, or it could pass the list on to another. */
+        public void adoptList(KnownNodes known) throws IOException {
+            if (list.isPresent()) {
+                if (cluster.isPresent()) {
+                    known.identity().bind(cluster.get(), "A list of nodes");
+                }
+                known.adopt(list.get());
+            }
+        }
+    }
 
     private record Reply(@Nullable NodeList list, boolean waitingToJoin) {}
 
@@ -34,7 +46,7 @@ public final class PeerCalls {
         var question = new GateQuestion.ExchangeLists(agreedList(config.known()));
         try (GateCall call = new GateCall(config, peer, address, question, TIMEOUT_MILLIS)) {
             Reply reply = call.read(INTRODUCTION);
-            return new Introduction(Optional.ofNullable(reply.list()), reply.waitingToJoin());
+            return new Introduction(call.cluster(), Optional.ofNullable(reply.list()), reply.waitingToJoin());
         }
     }
 
@@ -47,11 +59,12 @@ public final class PeerCalls {
     }
 
     /** A caller may have the wrong address, so only a list of this node's own cluster is taken from it. */
-    static void answerLists(GateQuestion.ExchangeLists question, DataOutputStream out, KnownNodes known)
+    static void answerLists(
+            GateQuestion.ExchangeLists question, Optional<UUID> cluster, DataOutputStream out, KnownNodes known)
             throws IOException {
-        Optional.ofNullable(question.list())
-                .filter(list -> list.cluster() == known.list().cluster())
-                .ifPresent(known::adopt);
+        Optional<NodeList> offered = Optional.ofNullable(question.list())
+                .filter(list -> list.cluster() == known.list().cluster());
+        new Introduction(cluster, offered, false).adoptList(known);
         INTRODUCTION.write(out, new Reply(agreedList(known), known.isWaitingToJoin()));
     }
 

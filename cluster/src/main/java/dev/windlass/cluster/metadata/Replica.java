@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.ClusterIdentity;
 import java.io.IOException;
 import org.apache.jute.InputArchive;
 import org.apache.jute.OutputArchive;
@@ -23,11 +24,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replica extends ZKDatabase {
     private final HistoryWriter writer;
+    private final ClusterIdentity identity;
     /** Serves a whole election, and is dropped at the next write. */
     private @Nullable Snapshot lastSnapshot;
 
-    Replica(HistoryWriter writer) {
+    Replica(HistoryWriter writer, ClusterIdentity identity) {
         super(writer);
+        this.identity = identity;
         this.writer = writer;
     }
 
@@ -63,6 +66,10 @@ final class Replica extends ZKDatabase {
         synchronized (this) {
             if (!isInitialized() || getDataTreeLastProcessedZxid() != received.changedAt()) {
                 super.deserializeSnapshot(received.open());
+            }
+            // Elections know only addresses, so a voter of an earlier cluster that was never stopped can win one.
+            if (IdentityRecord.isMissingFrom(getDataTree(), identity.get())) {
+                throw fail("Its leader's metadata is not this cluster's");
             }
             setlastProcessedZxid(received.position());
             checkDigest(getDataTree(), received.digest());
@@ -110,13 +117,17 @@ final class Replica extends ZKDatabase {
         return lastSnapshot;
     }
 
-    /** Failing the writer keeps a wrong tree off the disk, and the exception keeps it from answering the write. */
     private void checkDigest(DataTree tree, long expected) {
         if (tree.getTreeDigest() != expected) {
-            IllegalStateException mismatch = new IllegalStateException("The digest of its metadata differs from the "
-                    + "leader's at 0x" + Long.toHexString(tree.lastProcessedZxid));
-            writer.failure().complete(mismatch);
-            throw mismatch;
+            throw fail("The digest of its metadata differs from the leader's at 0x"
+                    + Long.toHexString(tree.lastProcessedZxid));
         }
+    }
+
+    /** Failing the writer keeps a wrong tree off the disk, and the exception keeps it from answering a write. */
+    private IllegalStateException fail(String reason) {
+        IllegalStateException failure = new IllegalStateException(reason);
+        writer.failure().complete(failure);
+        return failure;
     }
 }

@@ -1,8 +1,11 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.ClusterIdentity;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.Port;
+import dev.windlass.cluster.RareLog;
 import java.io.IOException;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.KeeperException.Code;
@@ -10,12 +13,15 @@ import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.slf4j.LoggerFactory;
 
 /**
  * A ZooKeeper session on one connection to one voter. It holds no ephemeral nodes or watches, so when the connection
  * breaks it is thrown away. That is quicker than the client's own reconnection, which first sleeps for up to a second.
  */
 final class Session {
+    private static final RareLog REFUSALS = new RareLog(LoggerFactory.getLogger(Session.class));
+
     /** Long, so that an idle session costs few pings. Failures are noticed from requests that get no answer. */
     private static final int TIMEOUT_MILLIS = 30_000;
 
@@ -31,14 +37,23 @@ final class Session {
     private volatile long lastAnswerNanos = System.nanoTime();
 
     /** Begins to connect. */
-    Session(int voter, NodeAddress address) throws IOException {
+    Session(int voter, NodeAddress address, ClusterIdentity identity) throws IOException {
         this.voter = voter;
         ZKClientConfig config = new ZKClientConfig();
         config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
         config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
         this.client = new ZooKeeper(address.hostAndPort(Port.ZOOKEEPER_CLIENT), TIMEOUT_MILLIS, this::onEvent, config);
         // The client reports a refused connection to waiting requests, but not to its watcher.
-        client.exists("/", false, (code, _, _, _) -> opened.complete(Code.get(code) == Code.OK), null);
+        client.getData(
+                IdentityRecord.PATH,
+                false,
+                (code, _, _, record, _) -> opened.complete(
+                        switch (Code.get(code)) {
+                            case OK -> join(identity, IdentityRecord.parse(record));
+                            case NONODE -> identity.get().isEmpty();
+                            default -> false;
+                        }),
+                null);
     }
 
     int voter() {
@@ -49,7 +64,7 @@ final class Session {
         return client;
     }
 
-    /** Tells whether the voter accepted the session. It never completes if the voter is paused or cut off. */
+    /** Tells whether the voter accepted the session, and is of this node's cluster. It never completes if the voter is paused or cut off. */
     CompletableFuture<Boolean> opened() {
         return opened;
     }
@@ -83,6 +98,16 @@ final class Session {
         });
         CompletableFuture.delayedExecutor(CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
                 .execute(closer::interrupt);
+    }
+
+    private boolean join(ClusterIdentity identity, UUID cluster) {
+        try {
+            identity.bind(cluster, "The metadata of node " + voter);
+            return true;
+        } catch (IOException e) {
+            REFUSALS.warn("This node cannot use voter " + voter + ": " + e.getMessage());
+            return false;
+        }
     }
 
     private void onEvent(WatchedEvent event) {

@@ -133,7 +133,7 @@ final class Sessions implements AutoCloseable {
 
     private void open(int voter, NodeAddress address) {
         try {
-            Session session = new Session(voter, address);
+            Session session = new Session(voter, address, config.identity());
             unclosed.add(session);
             openingByVoter.put(voter, session);
             session.opened().thenAcceptAsync(accepted -> onOpened(session, accepted), thread);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -162,6 +163,10 @@ public final class Voter implements AutoCloseable {
                 return;
             }
             Image own = history.load();
+            Optional<UUID> cluster = IdentityRecord.committedIn(own.tree());
+            if (cluster.isPresent()) {
+                config.identity().bind(cluster.get(), "The metadata in " + history.root());
+            }
             electorate = wanted;
             awaitRoom();
             try {

@@ -1,15 +1,21 @@
 package dev.windlass.cluster.resize;
 
+import dev.windlass.cluster.Departure;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.OtherClusterException;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.cluster.metadata.PeerCalls;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -20,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's list of nodes current, and on its disk. It reads the list from the voters. While they do not answer
- * it asks other nodes, since the cause may be that the voters have changed.
+ * it asks other nodes, since the cause may be that the voters have changed, or that this node is not of their cluster.
  */
 public final class ListFollower implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ListFollower.class);
@@ -107,13 +113,41 @@ public final class ListFollower implements AutoCloseable {
             return;
         }
         try {
-            PeerCalls.exchangeLists(config, peer, list.addressOf(peer)).list().ifPresent(known::adopt);
+            PeerCalls.exchangeLists(config, peer, list.addressOf(peer)).adoptList(known);
+        } catch (OtherClusterException _) {
+            departIfOutOfPlace();
         } catch (IOException e) {
             LOG.debug("Node {} did not give its list of nodes", peer, e);
         }
     }
 
-    /** A process that has yet to join keeps nothing, so that it can be started again under another id. */
+    /** One node of another cluster proves nothing, since it may be the one that is out of place. */
+    private void departIfOutOfPlace() {
+        List<NodeAddress> voters = config.voters();
+        List<UUID> others = new ArrayList<>();
+        for (int voter = 0; voter < voters.size(); voter++) {
+            try {
+                PeerCalls.exchangeLists(config, voter, voters.get(voter));
+            } catch (OtherClusterException e) {
+                others.add(e.cluster());
+            } catch (IOException e) {
+                LOG.debug("Node {} did not name its cluster", voter, e);
+            }
+        }
+        others.stream()
+                .filter(other -> Collections.frequency(others, other) > voters.size() / 2)
+                .findFirst()
+                .ifPresent(other -> known.depart(new Departure(Departure.STAY_DOWN, whyOutOfPlace(other))));
+    }
+
+    private String whyOutOfPlace(UUID other) {
+        return "its data directory " + config.dataDir() + " belongs to cluster "
+                + config.identity().get().orElseThrow() + ", and most voters belong to cluster " + other
+                + ". Its data is unharmed. To join them, start it on the directory that it had in their cluster, or on"
+                + " an empty one";
+    }
+
+    /** A process that has yet to join keeps no list, so that it can be started again under another id. */
     private synchronized void save(NodeList list) {
         if (list.version() > savedVersion && (known.hasServed() || known.isListed(list))) {
             try {

@@ -8,6 +8,7 @@ import dev.windlass.cluster.NodeList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,33 @@ class DataDirectoryTest {
 
         assertThat(DurableFiles.list(directory))
                 .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-4." + owner));
+    }
+
+    /** A crash leaves the marker with either number, and the stamp present or not. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "4, false", "4, true"})
+    void anUpgradeTakesTheClusterFromTheLedgersWhereverItWasInterrupted(int format, boolean stamped)
+            throws IOException {
+        UUID cluster = UUID.randomUUID();
+        Files.createFile(directory.resolve("windlass-format-" + format + ".node-2-of-5"));
+        new ClusterStamp(Files.createDirectory(directory.resolve("ledgers"))).write(cluster);
+        if (stamped) {
+            new ClusterStamp(directory).write(cluster);
+        }
+
+        NodeConfig config = NodeConfig.onLoopback(2, 5, 7400, directory);
+        DataDirectory.open(config).close();
+
+        assertThat(config.identity().get()).contains(cluster);
+        assertThat(new ClusterStamp(directory).read()).containsExactly(cluster);
+    }
+
+    @Test
+    void partsOfTwoClustersAreRefused() throws IOException {
+        new ClusterStamp(directory).write(UUID.randomUUID());
+        new ClusterStamp(Files.createDirectory(directory.resolve("ledgers"))).write(UUID.randomUUID());
+
+        assertRefused(0, 1, "Some of the data in " + directory + " belongs to cluster");
     }
 
     @Test

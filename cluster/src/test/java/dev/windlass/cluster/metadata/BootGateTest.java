@@ -113,6 +113,31 @@ class BootGateTest {
         }
     }
 
+    /** After a power cut the mark of how far the log had reached may be behind, so it proves nothing here. */
+    @Test
+    void aLoneVoterDoesNotReplaceALogThatItCannotRead() throws Exception {
+        try (Voters voters = new Voters(root, 1)) {
+            voters.start(0);
+            counter.advance(voters.client(0), 10);
+            voters.stop(0);
+            Mark reached = new Mark(voters.disk(0), "reached");
+            reached.load();
+            reached.set(1);
+            Path log = new History(voters.disk(0)).parts().getFirst();
+            Path hidden = Files.move(log, root.resolve("hidden"));
+            Files.createDirectory(log);
+
+            assertThatIOException()
+                    .isThrownBy(() -> Voter.start(voters.config(0)).close())
+                    .withMessageContaining("no other voter has a whole copy");
+
+            Files.delete(log);
+            Files.move(hidden, log);
+            voters.start(0);
+            counter.advance(voters.client(0), 1);
+        }
+    }
+
     @Test
     void aVoterThatPromisedALaterEpochCanRejoin() throws Exception {
         try (Voters voters = new Voters(root, 3)) {

@@ -75,7 +75,7 @@ final class Voters implements AutoCloseable {
     /** Returns a session with this voter and no other. */
     ZooKeeper session(int voter) throws Exception {
         await("a session with voter " + voter, () -> {
-            sessions.add(new Session(voter, config(voter).self()));
+            sessions.add(new Session(voter, config(voter).self(), config(voter).identity()));
             return sessions.getLast().opened().get();
         });
         return sessions.getLast().client();

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -173,6 +174,20 @@ class NettyNetworkTest {
         assertThat(arrivals.take().frame).isEqualTo(FRAME);
     }
 
+    @Test
+    void aNodeOfAnotherClusterAtAPeersAddressIsNotHeard() throws Exception {
+        NodeConfig receiver = config(0);
+        start(receiver);
+        NodeConfig stranger = config(1);
+        stranger.identity().bind(new UUID(1, 1), "the test");
+        byte[] greeting = Greeting.of(stranger, 0, Port.ENGINE);
+        receiver.identity().bind(new UUID(2, 2), "the test");
+
+        sendUntilClosed(greeting, FrameHeader.of(FRAME));
+
+        assertThat(arrivals).isEmpty();
+    }
+
     private void sendUntilClosed(byte[] greeting, FrameHeader header) throws IOException {
         try (Socket socket = new Socket()) {
             socket.connect(config(0).listenAddress(Port.ENGINE));
@@ -187,7 +202,11 @@ class NettyNetworkTest {
     }
 
     private NettyNetwork start(int node) throws IOException {
-        NettyNetwork network = NettyNetwork.start(config(node));
+        return start(config(node));
+    }
+
+    private NettyNetwork start(NodeConfig config) throws IOException {
+        NettyNetwork network = NettyNetwork.start(config);
         network.listen((sender, frame) -> arrivals.add(new Arrival(sender, frame)));
         started.add(network);
         return network;

@@ -3,12 +3,19 @@ package dev.windlass.server.local;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
+import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.cluster.disk.NodeListFile;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,14 +35,7 @@ record LocalNodes(ClusterDirectory directory, NodeList first, NodeList latest) {
         List<NodeList> found = new ArrayList<>(List.of(latest));
         own.read().ifPresent(found::add);
         int ownVersion = found.getLast().version();
-        for (Node voter :
-                members().stream().limit(latest.electorate().voters().size()).toList()) {
-            try {
-                new NodeListFile(directory.data(voter.name())).read().ifPresent(found::add);
-            } catch (NoSuchFileException _) {
-                // Somebody is emptying that node's directory.
-            }
-        }
+        found.addAll(listsOfVoters());
         NodeList newest =
                 found.stream().max(Comparator.comparingInt(NodeList::version)).orElseThrow();
         if (newest.version() > ownVersion) {
@@ -69,6 +69,26 @@ record LocalNodes(ClusterDirectory directory, NodeList first, NodeList latest) {
 
     String host() {
         return first.addressOf(0).host();
+    }
+
+    /** A directory from another cluster has that cluster's list, so only the cluster with the most voters is heard. */
+    private List<NodeList> listsOfVoters() throws IOException {
+        List<Set<UUID>> clusters = new ArrayList<>();
+        Map<NodeList, Set<UUID>> clusterByList = new HashMap<>();
+        for (Node voter :
+                members().stream().limit(latest.electorate().voters().size()).toList()) {
+            try {
+                Path data = directory.data(voter.name());
+                Set<UUID> cluster = DataDirectory.clustersOf(data);
+                clusters.add(cluster);
+                new NodeListFile(data).read().ifPresent(list -> clusterByList.put(list, cluster));
+            } catch (NoSuchFileException _) {
+                // Somebody is emptying that node's directory.
+            }
+        }
+        clusters.removeIf(Set::isEmpty);
+        clusterByList.values().removeIf(cluster -> 2 * Collections.frequency(clusters, cluster) <= clusters.size());
+        return List.copyOf(clusterByList.keySet());
     }
 
     private Node node(int id, NodeAddress address) {

@@ -1,0 +1,43 @@
+package dev.windlass.cluster.metadata;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
+
+/**
+ * Where the metadata holds the cluster's identity: in the root of the catalog of ledgers, behind that catalog's format and a
+ * space. Every release has kept it there, so every snapshot, and every copy of one, says which cluster it is from.
+ */
+public final class IdentityRecord {
+    public static final String PATH = "/ledgers";
+    public static final String LEDGERS_PATH = PATH + "/records";
+
+    private IdentityRecord() {}
+
+    public static UUID parse(String record) {
+        return UUID.fromString(record.substring(record.indexOf(' ') + 1));
+    }
+
+    static UUID parse(byte[] record) {
+        return parse(new String(record, US_ASCII));
+    }
+
+    /** A tree that was read from a log may hold an identity that was proposed, and never committed. */
+    static Optional<UUID> in(DataTree tree) {
+        return Optional.ofNullable(tree.getNode(PATH)).map(record -> parse(record.getData()));
+    }
+
+    /** Returns the identity if the cluster has ever had a ledger, which only a committed identity allows. */
+    static Optional<UUID> committedIn(DataTree tree) {
+        DataNode ledgers = tree.getNode(LEDGERS_PATH);
+        return ledgers != null && ledgers.stat.getPzxid() > ledgers.stat.getCzxid() ? in(tree) : Optional.empty();
+    }
+
+    /** Tells whether a tree lacks an identity that is known to have been committed. */
+    static boolean isMissingFrom(DataTree tree, Optional<UUID> committed) {
+        return committed.isPresent() && !committed.equals(in(tree));
+    }
+}

@@ -1,0 +1,246 @@
+package dev.windlass.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.disk.NodeListFile;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.platform.Platform;
+import dev.windlass.ports.FreePorts;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two clusters have had the same addresses. The earlier one has the longer history, and its directories turn up again. */
+@Timeout(180)
+class ForeignDirectoryTest {
+    private static final String EARLIER = "earlier";
+    private static final String LATER = "later";
+
+    private final int firstPort = FreePorts.forNodes(5);
+    private final List<Node> running = new ArrayList<>();
+
+    @TempDir
+    private Path root;
+
+    private record Node(NodeConfig config, FutureTask<ClusterPlatform> start, Thread starter) {
+        Platform platform() throws Exception {
+            return start.get(60, TimeUnit.SECONDS).platform();
+        }
+
+        Departure departure() throws Exception {
+            return config.known().departure().get(60, TimeUnit.SECONDS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterOnAnotherClustersDirectoryStopsAndNeitherClusterIsHarmed(boolean firstStartAfterUpgrade)
+            throws Exception {
+        createBoth(5);
+        if (firstStartAfterUpgrade) {
+            for (int id = 0; id < 5; id++) {
+                turnIntoFormat3(EARLIER, id);
+                turnIntoFormat3(LATER, id);
+            }
+        }
+        // The earlier cluster also has a list of nodes with a higher version.
+        NodeList first = config(EARLIER, 2, 5).known().list();
+        new NodeListFile(directory(EARLIER, 2))
+                .write(new NodeList(first.cluster(), 7, 0, first.entries(), NodeList.Step.NONE));
+        Map<Path, Integer> before = fingerprints(directory(EARLIER, 2).resolve("metadata"));
+
+        List<Node> nodes = start(LATER, LATER, EARLIER, LATER, LATER);
+
+        assertOutOfPlace(nodes.get(2));
+        assertHolds(nodes.get(0), LATER);
+        assertThat(nodes.get(0).config().known().list().version()).isZero();
+        stop();
+        assertThat(fingerprints(directory(EARLIER, 2).resolve("metadata"))).isEqualTo(before);
+        assertHolds(start(LATER, LATER, LATER, LATER, LATER).get(2), LATER);
+    }
+
+    @Test
+    void threeVotersWaitUntilTheRightDirectoryIsBack() throws Exception {
+        createBoth(3);
+
+        List<Node> nodes = start(LATER, EARLIER, LATER);
+        assertOutOfPlace(nodes.get(1));
+        assertThat(nodes.get(0).start()).isNotDone();
+        stop(nodes.get(1));
+
+        assertHolds(start(LATER, 1, 3), LATER);
+    }
+
+    @Test
+    void aVoterThatComesToARunningClusterStops() throws Exception {
+        createBoth(5);
+        List<Node> others =
+                IntStream.range(0, 4).mapToObj(id -> start(LATER, id, 5)).toList();
+        assertHolds(others.getFirst(), LATER);
+
+        assertOutOfPlace(start(EARLIER, 4, 5));
+
+        assertHolds(others.getLast(), LATER);
+    }
+
+    @Test
+    void anEmptyDiskDoesNotChooseBetweenTwoClusters() throws Exception {
+        createBoth(3);
+
+        List<Node> nodes = start(LATER, EARLIER, "empty");
+        Thread.sleep(2_000);
+        assertThat(nodes).noneMatch(node -> node.start().isDone());
+        assertThat(nodes.get(2).config().identity().get()).isEmpty();
+        stop(nodes.get(1));
+
+        start(LATER, 1, 3);
+        assertHolds(nodes.get(2), LATER);
+    }
+
+    @Test
+    void metadataInAnotherClustersDirectoryIsRefusedAndKept() throws Exception {
+        createBoth(1);
+        Path metadata = directory(LATER, 0).resolve("metadata");
+        Path aside = Files.move(metadata, root.resolve("aside"));
+
+        assertThatThrownBy(start(LATER, 0, 1)::platform).hasMessageContaining("no other voter has a whole copy");
+        stop();
+        DurableFiles.deleteTree(metadata);
+        Files.move(directory(EARLIER, 0).resolve("metadata"), metadata);
+        Map<Path, Integer> before = fingerprints(metadata);
+        assertThatThrownBy(start(LATER, 0, 1)::platform).hasMessageContaining(metadata + " belongs to cluster");
+        stop();
+        assertThat(fingerprints(metadata)).isEqualTo(before);
+
+        DurableFiles.deleteTree(metadata);
+        Files.move(aside, metadata);
+        assertHolds(start(LATER, 0, 1), LATER);
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        for (Node node : List.copyOf(running)) {
+            stop(node);
+        }
+    }
+
+    private void stop(Node node) throws Exception {
+        running.remove(node);
+        node.starter().interrupt();
+        node.starter().join();
+        if (node.start().state() == FutureTask.State.SUCCESS) {
+            node.start().resultNow().close();
+        }
+    }
+
+    /** Each stores its own name in the metadata. A second start puts the earlier one an epoch ahead. */
+    private void createBoth(int size) throws Exception {
+        for (String cluster : List.of(EARLIER, EARLIER, LATER)) {
+            List<Node> nodes = IntStream.range(0, size)
+                    .mapToObj(id -> start(cluster, id, size))
+                    .toList();
+            for (Node node : nodes) {
+                node.platform();
+            }
+            Platform platform = nodes.getFirst().platform();
+            patiently(() -> platform.ledgers().create("owner").get());
+            patiently(() -> platform.metadata()
+                    .compareAndSet("name", Metadata.ABSENT, cluster.getBytes(StandardCharsets.UTF_8))
+                    .get());
+            stop();
+        }
+    }
+
+    private static void assertHolds(Node node, String name) throws Exception {
+        Platform platform = node.platform();
+        assertThat(patiently(() -> platform.metadata().read("name").get())
+                        .orElseThrow()
+                        .value())
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo(name);
+        assertThat(node.config().dataDir().resolve("cluster-" + platform.cluster()))
+                .exists();
+    }
+
+    private static void assertOutOfPlace(Node node) throws Exception {
+        assertThat(node.departure().exitStatus()).isEqualTo(Departure.STAY_DOWN);
+        assertThat(node.departure().reason()).contains(node.config().dataDir() + " belongs to cluster");
+    }
+
+    /** A call fails while the voters elect a leader, and the engine then repeats it too. */
+    private static <T> T patiently(Callable<T> call) throws Exception {
+        while (true) {
+            try {
+                return call.call();
+            } catch (ExecutionException _) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    /** Format 3 differs in the marker's number, and in having no stamp outside the ledgers. */
+    private void turnIntoFormat3(String cluster, int id) throws IOException {
+        for (Path file : DurableFiles.list(directory(cluster, id))) {
+            String name = file.getFileName().toString();
+            if (name.startsWith("cluster-")) {
+                Files.delete(file);
+            } else if (name.startsWith("windlass-format-")) {
+                Files.move(file, file.resolveSibling(name.replaceFirst("\\d+", "3")));
+            }
+        }
+    }
+
+    /** Starts a node on each named cluster's directory. */
+    private List<Node> start(String... clusterByNode) {
+        return IntStream.range(0, clusterByNode.length)
+                .mapToObj(id -> start(clusterByNode[id], id, clusterByNode.length))
+                .toList();
+    }
+
+    private Node start(String cluster, int id, int size) {
+        NodeConfig config = config(cluster, id, size);
+        FutureTask<ClusterPlatform> start =
+                new FutureTask<>(() -> ClusterPlatform.start(config, 1 << 20, MemoryAccount.unlimited(), _ -> {}));
+        running.add(new Node(config, start, Thread.ofPlatform().daemon().start(start)));
+        return running.getLast();
+    }
+
+    private NodeConfig config(String cluster, int id, int size) {
+        return NodeConfig.onLoopback(id, size, firstPort, directory(cluster, id));
+    }
+
+    private Path directory(String cluster, int id) {
+        return root.resolve(cluster).resolve("node-" + id);
+    }
+
+    private static Map<Path, Integer> fingerprints(Path directory) throws IOException {
+        Map<Path, Integer> found = new HashMap<>();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                found.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+            }
+        }
+        return found;
+    }
+}
