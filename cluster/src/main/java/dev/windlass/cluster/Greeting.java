@@ -69,14 +69,6 @@ public record Greeting(int sender, long firstList, Optional<UUID> cluster) {
         return new Greeting(sender, firstList, cluster.equals(NO_CLUSTER) ? Optional.empty() : Optional.of(cluster));
     }
 
-    /** Checks all of a greeting, and returns its sender. */
-    public static int check(ByteBuffer bytes, NodeConfig config, Port port) throws ProtocolException {
-        Greeting greeting = read(bytes, config, port);
-        greeting.requireSameList(config);
-        greeting.requireSameCluster(config);
-        return greeting.sender();
-    }
-
     /** A node that is joining fails this until it has heard the cluster's list. */
     public void requireSameList(NodeConfig config) throws ProtocolException {
         require(firstList == config.known().list().cluster(), "it was started with another list of nodes");

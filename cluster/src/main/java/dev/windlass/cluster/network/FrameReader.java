@@ -19,12 +19,11 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a connection to close.
 final class FrameReader extends ByteToMessageDecoder {
     private static final int GREETING_TIMEOUT_SECONDS = 10;
-    private static final int UNKNOWN = -1;
 
     private final NodeConfig config;
     private final Network.Receiver receiver;
     private final RareLog log;
-    private int sender = UNKNOWN;
+    private @Nullable Greeting greeting;
     private @Nullable Arriving arriving;
     private boolean refused;
 
@@ -37,7 +36,7 @@ final class FrameReader extends ByteToMessageDecoder {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         Runnable closeIfSilent = () -> {
-            if (sender == UNKNOWN) {
+            if (greeting == null) {
                 context.close();
             }
         };
@@ -67,17 +66,16 @@ final class FrameReader extends ByteToMessageDecoder {
                     .formatted(config.id(), context.channel().remoteAddress(), refusal.getMessage()));
         } else if (!(cause instanceof IOException)) {
             // A broken connection is only the usual sign of a node that has died.
-            log.warn("Node " + config.id() + " failed on a frame from node " + sender + ": " + cause);
+            log.warn("Node " + config.id() + " failed on a frame from "
+                    + context.channel().remoteAddress() + ": " + cause);
         }
         refused = true;
         context.close();
     }
 
     private void readPart(ByteBuf in) throws ProtocolException {
-        if (sender == UNKNOWN) {
-            if (in.readableBytes() >= Greeting.BYTES) {
-                sender = Greeting.check(in.readSlice(Greeting.BYTES).nioBuffer(), config, Port.ENGINE);
-            }
+        if (greeting == null) {
+            readGreeting(in);
             return;
         }
         if (arriving == null) {
@@ -89,7 +87,17 @@ final class FrameReader extends ByteToMessageDecoder {
         if (arriving.fillFrom(in)) {
             byte[] frame = arriving.checkedFrame();
             arriving = null;
-            receiver.receive(sender, frame);
+            greeting.requireSameCluster(config);
+            receiver.receive(greeting.sender(), frame);
+        }
+    }
+
+    private void readGreeting(ByteBuf in) throws ProtocolException {
+        if (in.readableBytes() >= Greeting.BYTES) {
+            greeting = Greeting.read(in.readSlice(Greeting.BYTES).nioBuffer(), config, Port.ENGINE);
+            greeting.requireSameList(config);
+        } else if (in.readableBytes() >= Greeting.VERSION_BYTES) {
+            Greeting.checkVersions(in.nioBuffer());
         }
     }
 
