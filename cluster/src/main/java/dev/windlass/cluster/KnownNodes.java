@@ -2,6 +2,7 @@ package dev.windlass.cluster;
 
 import dev.windlass.engine.platform.Lineup;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
@@ -21,6 +22,7 @@ public final class KnownNodes {
 
     private volatile NodeList list;
     private volatile Lineup lineup;
+    private volatile Set<Integer> slow = Set.of();
     private volatile boolean waiting;
     private volatile boolean served;
 
@@ -51,6 +53,15 @@ public final class KnownNodes {
 
     public Lineup lineup() {
         return lineup;
+    }
+
+    /** Notes which nodes the coordinator has found slow. */
+    public void noteSlow(Set<Integer> nodes) {
+        slow = Set.copyOf(nodes);
+    }
+
+    public boolean isSlow(int node) {
+        return slow.contains(node);
     }
 
     /** Has a listener told of each change, with the lists before and after it, one change at a time. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -19,6 +20,7 @@ public final class LocalDisk implements Disk {
     private final long device;
     private final LongSupplier spareBytes;
     private final LongSupplier ledgerBytes;
+    private final DiskProbe probe;
     private final Set<Integer> partitionsAtStart = new TreeSet<>();
 
     /**
@@ -48,6 +50,7 @@ public final class LocalDisk implements Disk {
                 DurableFiles.deleteTree(folder);
             }
         }
+        this.probe = new DiskProbe(directory);
         this.device = Hashing.murmur3_128()
                 .hashUnencodedChars(host + " " + Files.getAttribute(directory, "unix:dev"))
                 .asLong();
@@ -78,6 +81,11 @@ public final class LocalDisk implements Disk {
     @Override
     public Space space() {
         return new Space(device, spareBytes.getAsLong(), ledgerBytes.getAsLong());
+    }
+
+    @Override
+    public CompletableFuture<Void> probe(int bytes) {
+        return probe.sync(bytes);
     }
 
     private void requireRoom() throws IOException {

@@ -95,6 +95,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
+    public void avoidSlow(Set<Integer> nodes) {
+        peers.avoidSlow(nodes);
+    }
+
+    @Override
     public void setThrifty(boolean thrifty) {
         supervisor.setThrifty(thrifty);
     }

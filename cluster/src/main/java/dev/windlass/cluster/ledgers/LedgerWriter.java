@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.WriteHandle;
+import org.apache.commons.lang3.reflect.MethodUtils;
 
 /** Appends to one ledger. BookKeeper confirms entries in order, and closes the ledger at the first failure. */
 final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWatch.Watched {
@@ -92,5 +94,25 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     @Override
     public List<Integer> nodes() {
         return LedgerRecords.lastNodes(handle.getLedgerMetadata());
+    }
+
+    /** The client replaces only a bookie that has failed, so it is told just that, on the thread that owns the handle. */
+    @Override
+    public void replace(int node) {
+        Runnable reportFailure = () -> {
+            int place = nodes().indexOf(node);
+            if (place >= 0 && !closed) {
+                callHandle("handleBookieFailure", Map.of(place, Peers.bookieOf(node)));
+            }
+        };
+        callHandle("executeOrdered", reportFailure);
+    }
+
+    private void callHandle(String method, Object argument) {
+        try {
+            MethodUtils.invokeMethod(handle, /* forceAccess= */ true, method, argument);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("BookKeeper's client has changed", e);
+        }
     }
 }

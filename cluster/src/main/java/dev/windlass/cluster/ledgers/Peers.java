@@ -39,6 +39,7 @@ final class Peers {
     private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
     private final Map<Integer, Long> failedAtNanos = new HashMap<>();
     private final Map<Integer, Long> droppedAtNanos = new HashMap<>();
+    private Set<Integer> slow = Set.of();
 
     Peers(NodeConfig config, Duration giveUpAfter, LongSupplier clockNanos) {
         this.config = config;
@@ -81,6 +82,15 @@ final class Peers {
         }
     }
 
+    /** A slow bookie gets no new entries while others can take them. It keeps what it has, and may still be called. */
+    synchronized void avoidSlow(Set<Integer> nodes) {
+        slow = Set.copyOf(nodes);
+    }
+
+    synchronized boolean isSlow(int node) {
+        return slow.contains(node);
+    }
+
     /** Notes that a bookie has refused an entry, or has not answered. */
     synchronized void failed(int node) {
         failedAtNanos.put(node, clockNanos.getAsLong());
@@ -117,13 +127,14 @@ final class Peers {
         return nodes.stream()
                 .sorted(Comparator.comparing(this::isAvoided)
                         .thenComparingLong(node -> now - silentSinceNanos.getOrDefault(node, now))
+                        .thenComparing(this::isSlow)
                         .thenComparing(node -> failedWithin(node, SUSPECT_FOR))
                         .thenComparing(node -> node != self()))
                 .toList();
     }
 
     synchronized boolean isHealthy(int node) {
-        return !isAvoided(node) && !failedWithin(node, SUSPECT_FOR);
+        return !isAvoided(node) && !isSlow(node) && !failedWithin(node, SUSPECT_FOR);
     }
 
     /** Tells whether healthy bookies could take every copy of a ledger without this one. */
@@ -157,6 +168,7 @@ final class Peers {
         Collections.shuffle(candidates);
         return candidates.stream()
                 .min(Comparator.comparing(this::isAvoided)
+                        .thenComparing(this::isSlow)
                         .thenComparing(node -> usedHosts.contains(hostOf(node)))
                         .thenComparing(node -> failedWithin(node, SUSPECT_FOR))
                         .thenComparing(node -> node < sparedVoters));

@@ -13,7 +13,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /**
- * Moves writers off a bookie that has gone silent, within about a second.
+ * Moves writers off a bookie that has gone silent, within about a second, and off one that the coordinator finds slow.
  *
  * <p>A short time-out would do the same, but when every disk is slow it would fail every append. So the bookies of a
  * stalled writer are probed, and a silent one is dropped only while a healthy one can take its place. Time is counted
@@ -38,6 +38,9 @@ final class StallWatch {
 
         /** Returns the nodes to which it writes now. */
         List<Integer> nodes();
+
+        /** Has another node take this one's place, for the entries that are not confirmed yet and all later ones. */
+        void replace(int node);
     }
 
     /** A writer had {@code appendsFinished} at {@code tick}, and has been waiting for the next one since. */
@@ -85,6 +88,11 @@ final class StallWatch {
     }
 
     private void lookAt(Watched writer, Progress last, Set<Integer> givenUp) {
+        // An idle writer moves too, since its next append may be one that a window waits for.
+        writer.nodes().stream()
+                .filter(node -> peers.isSlow(node) && peers.canSpare(node))
+                .findFirst()
+                .ifPresent(writer::replace);
         long finished = writer.appendsFinished();
         if (finished != last.appendsFinished() || finished == writer.appendsStarted()) {
             writers.replace(writer, new Progress(finished, now));

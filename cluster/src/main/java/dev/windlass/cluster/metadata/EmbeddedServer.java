@@ -91,18 +91,19 @@ final class EmbeddedServer extends QuorumPeer {
         getQuorumCnxManager().softHalt();
     }
 
-    /** Gives way if this server leads slowly and the others can form a quorum without it. Call it every 100 ms or so. */
-    void checkPace() {
+    /** Gives way if this server leads slowly, or the coordinator has found its node slow, and the others can form a quorum without it. Call it every 100 ms or so. */
+    void checkPace(boolean nodeIsSlow) {
         Leader leading = leader;
         if (leading == null
                 || getZabState() != ZabState.BROADCAST
                 || leading.getForwardingFollowers().size() <= getView().size() / 2) {
             pace.reset();
         } else if (pace.isTooSlow(
-                Time.currentElapsedTime(), leading.getLastProposed(), database.getDataTreeLastProcessedZxid())) {
-            LOG.warn(
-                    "Node {} is slow to commit metadata, so it lets another voter lead",
-                    getMyId() % IDS_PER_ELECTORATE);
+                nodeIsSlow,
+                Time.currentElapsedTime(),
+                leading.getLastProposed(),
+                database.getDataTreeLastProcessedZxid())) {
+            LOG.warn("Node {} is slow, so it lets another voter lead", getMyId() % IDS_PER_ELECTORATE);
             stepDown();
         }
     }

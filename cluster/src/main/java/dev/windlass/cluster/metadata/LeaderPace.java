@@ -28,7 +28,16 @@ final class LeaderPace {
     }
 
     /** Takes one look at a leader's progress, and tells whether it should step down. Call it every 100 ms or so. */
-    boolean isTooSlow(long nowMillis, long proposed, long committed) {
+    boolean isTooSlow(boolean nodeIsSlow, long nowMillis, long proposed, long committed) {
+        boolean tooSlow = nodeIsSlow || hasRunUpDebt(nowMillis, proposed, committed);
+        if (!tooSlow || nowMillis < restEndMillis) {
+            return false;
+        }
+        restEndMillis = nowMillis + patience.millis(REST);
+        return true;
+    }
+
+    private boolean hasRunUpDebt(long nowMillis, long proposed, long committed) {
         if (timing && committed < timedPosition) {
             return false;
         }
@@ -40,11 +49,7 @@ final class LeaderPace {
         timing = true;
         timedPosition = proposed;
         timedSinceMillis = nowMillis;
-        if (debtMillis < patience.millis(MAX_DEBT) || nowMillis < restEndMillis) {
-            return false;
-        }
-        restEndMillis = nowMillis + patience.millis(REST);
-        return true;
+        return debtMillis >= patience.millis(MAX_DEBT);
     }
 
     /** Forgets what has been timed, because this voter does not lead or could not be replaced. */

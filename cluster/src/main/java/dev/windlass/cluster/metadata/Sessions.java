@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * to fail, so a paused voter costs one step and not a time-out. All its state belongs to one thread.
  *
  * <p>A voter returns to its own server as soon as that works again. It may be the coordinator, whose lease would otherwise
- * run out when the other voter falls silent.
+ * run out when the other voter falls silent. A voter that the coordinator has found slow is used only if no other answers.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks and timers only hand tasks to that thread.
 final class Sessions implements AutoCloseable {
@@ -64,6 +64,7 @@ final class Sessions implements AutoCloseable {
     private int nextVoter;
     private int tries;
     private boolean searching;
+    private boolean currentIsLastResort;
 
     Sessions(NodeConfig config, Strain strain) {
         this.config = config;
@@ -96,6 +97,9 @@ final class Sessions implements AutoCloseable {
 
     private void serveWaiters() {
         waiters.removeIf(waiter -> waiter.request.isDone());
+        if (current != null && !currentIsLastResort && config.known().isSlow(current.voter())) {
+            current.retire();
+        }
         Session session = usableSession();
         if (session != null) {
             while (!waiters.isEmpty()) {
@@ -124,7 +128,8 @@ final class Sessions implements AutoCloseable {
         for (int i = 0; i < voters.size(); i++) {
             int voter = nextVoter % voters.size();
             nextVoter = (voter + 1) % voters.size();
-            if (!openingByVoter.containsKey(voter)) {
+            boolean shunned = tries < voters.size() && config.known().isSlow(voter);
+            if (!shunned && !openingByVoter.containsKey(voter)) {
                 open(voter, voters.get(voter));
                 return;
             }
@@ -162,6 +167,7 @@ final class Sessions implements AutoCloseable {
             tryHomeWhileUsing(session);
         }
         current = session;
+        currentIsLastResort = config.known().isSlow(session.voter());
         tries = 0;
         nextVoter = home;
         session.retired().thenRun(() -> after(LINGER, () -> discard(session)));
@@ -172,7 +178,7 @@ final class Sessions implements AutoCloseable {
         after(Duration.ofMillis(homing.fail()), () -> {
             List<NodeAddress> voters = config.voters();
             if (!away.retired().isDone() && home < voters.size()) {
-                if (!openingByVoter.containsKey(home)) {
+                if (!openingByVoter.containsKey(home) && !config.known().isSlow(home)) {
                     open(home, voters.get(home));
                 }
                 tryHomeWhileUsing(away);

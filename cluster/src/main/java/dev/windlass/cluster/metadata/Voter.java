@@ -147,7 +147,7 @@ public final class Voter implements AutoCloseable {
                     running.reconnectElection();
                     checksWithoutLeader = 0;
                 }
-                running.checkPace();
+                running.checkPace(config.known().isSlow(config.id()));
             }
             Thread.sleep(CHECK_INTERVAL);
         }

@@ -6,6 +6,7 @@ import dev.windlass.engine.platform.Metadata;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -80,6 +81,12 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     public CompletableFuture<Void> delete(String key) {
         Op delete = Op.delete(pathOf(key), ANY_VERSION);
         return voters.sendOnce(DEADLINE, client -> commit(client, delete)).thenAccept(_ -> {});
+    }
+
+    /** This node's voter, and the ledgers' own client of the voters, go by the same hint. */
+    @Override
+    public void avoidSlow(Set<Integer> nodes) {
+        config.known().noteSlow(nodes);
     }
 
     @Override

@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +39,18 @@ class LocalDiskTest {
         spareBytes = 0;
 
         assertThatThrownBy(() -> write(folder)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void probesEndWithoutLeavingAFileAndAlsoOnADiskThatFails() throws IOException {
+        LocalDisk disk = open("ours");
+        assertThat(List.of(disk.probe(0), disk.probe(64 << 10), disk.probe(0)))
+                .allSatisfy(probe -> assertThat(probe).succeedsWithin(Duration.ofMinutes(1)));
+        assertThat(root.resolve("ours")).isEmptyDirectory();
+
+        LocalDisk broken = open("ours");
+        DurableFiles.deleteTree(root.resolve("ours"));
+        assertThat(broken.probe(0)).succeedsWithin(Duration.ofMinutes(1));
     }
 
     private LocalDisk open(String cluster) throws IOException {

@@ -15,7 +15,12 @@ class StallWatchTest {
     private static final int TICKS_PER_SECOND = 10;
 
     private record Writer(long appendsStarted, long appendsFinished, List<Integer> nodes)
-            implements StallWatch.Watched {}
+            implements StallWatch.Watched {
+        @Override
+        public void replace(int node) {
+            throw new AssertionError("No node is slow");
+        }
+    }
 
     private static final Writer STALLED = new Writer(1, 0, List.of(0, 1, 2));
 

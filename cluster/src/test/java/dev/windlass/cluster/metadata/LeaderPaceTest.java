@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LeaderPaceTest {
@@ -24,12 +25,20 @@ class LeaderPaceTest {
         assertThat(secondsOfSteppingDown(0, _ -> 1_000)).containsExactly(3L, 63L);
     }
 
+    @Test
+    void aLeaderWhoseNodeIsFoundSlowStepsDownAtOnceAndThenOnlyOnceAMinute() {
+        LeaderPace pace = new LeaderPace(new Patience(1));
+
+        assertThat(LongStream.range(0, 100).filter(second -> pace.isTooSlow(true, second * 1_000, 0, 0)))
+                .containsExactly(0L, 60L);
+    }
+
     /** Watches a leader that proposes a write every millisecond, for 100 s. */
     private static List<Long> secondsOfSteppingDown(long commitMillis, LongUnaryOperator millisToNextLook) {
         LeaderPace pace = new LeaderPace(new Patience(1));
         List<Long> seconds = new ArrayList<>();
         for (long now = 0; now < 100_000; now += millisToNextLook.applyAsLong(now)) {
-            if (pace.isTooSlow(now, now, now - commitMillis)) {
+            if (pace.isTooSlow(false, now, now, now - commitMillis)) {
                 seconds.add(now / 1_000);
             }
         }

@@ -88,6 +88,12 @@ final class Voters implements AutoCloseable {
         }
     }
 
+    void start(NodeConfig[] configs) {
+        for (NodeConfig config : configs) {
+            embed(config.id(), () -> Voter.start(config));
+        }
+    }
+
     /** Starts voters on whatever their disks hold, as ZooKeeper alone would. */
     void startWithoutGate(int... voters) {
         ZooKeeperSettings.applyToProcess();

@@ -1,6 +1,7 @@
 package dev.windlass.engine.platform;
 
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Where a node keeps its local copies of partitions. */
 public interface Disk {
@@ -15,6 +16,12 @@ public interface Disk {
 
     /** It does not block. */
     Space space();
+
+    /**
+     * Syncs a write of at least so many bytes that means nothing, to show how fast the disk is. Any thread may call this. The
+     * future never fails, and calls that overlap may share one write.
+     */
+    CompletableFuture<Void> probe(int bytes);
 
     /**
      * The room on the whole disk, which the copies share with the ledgers.

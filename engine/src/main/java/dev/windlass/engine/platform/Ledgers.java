@@ -43,6 +43,12 @@ public interface Ledgers {
     /** Names the nodes that seem to be down, so that no time is lost on them. It replaces the last such hint. */
     void avoid(Set<Integer> nodes);
 
+    /**
+     * Names the nodes that are slow, and replaces the last such hint. Open ledgers go on with other nodes in their place, if
+     * there are enough. What they hold already stays, and is read from them only if no other copy answers.
+     */
+    void avoidSlow(Set<Integer> nodes);
+
     /** Says whether this node's store is to spend much work on freeing a little more of the deleted ledgers' space. */
     void setThrifty(boolean thrifty);
 

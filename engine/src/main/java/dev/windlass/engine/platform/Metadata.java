@@ -1,6 +1,7 @@
 package dev.windlass.engine.platform;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,6 +33,12 @@ public interface Metadata {
 
     /** Removes a key, if it is there. */
     CompletableFuture<Void> delete(String key);
+
+    /**
+     * Names the nodes that are slow, so that calls neither go through them nor wait for them as leaders. It replaces the last
+     * such hint.
+     */
+    default void avoidSlow(Set<Integer> nodes) {}
 
     /** A value and its version. */
     record Versioned(byte[] value, int version) {}

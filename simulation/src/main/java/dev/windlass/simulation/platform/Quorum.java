@@ -1,5 +1,6 @@
 package dev.windlass.simulation.platform;
 
+import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;
 
@@ -19,6 +20,10 @@ final class Quorum {
         this.leader = world.random().nextInt(topology.voters());
     }
 
+    int leader() {
+        return leader;
+    }
+
     /** Tells whether a node can reach a voter that follows a working leader. */
     boolean serves(int node) {
         if (!canLead(leader)) {
@@ -31,6 +36,29 @@ final class Quorum {
             }
         }
         return false;
+    }
+
+    /** Returns how much longer a call takes for slow links of its caller or of the leader, who has to ask a follower. */
+    long microsForSlowLinks(Machine caller) {
+        Machine leading = topology.machine(leader);
+        Machine follower = topology.machine((leader + 1) % topology.voters());
+        Machine other = topology.machine((leader + 2) % topology.voters());
+        return caller.sendTo(leading, 0)
+                + Math.min(roundTrip(leading, follower), roundTrip(leading, other))
+                + leading.sendTo(caller, 0);
+    }
+
+    /** Has a voter give way if it leads. The others need not notice a silence first, so the election is short. */
+    void stepDown(int voter) {
+        int next = (voter + 1) % topology.voters();
+        if (voter == leader && next != voter && canLead(next)) {
+            leader = next;
+            electedAtMillis = world.millis() + world.random().nextInt(MIN_ELECTION_MILLIS, 4 * MIN_ELECTION_MILLIS);
+        }
+    }
+
+    private static long roundTrip(Machine from, Machine to) {
+        return from.sendTo(to, 0) + to.sendTo(from, 0);
     }
 
     private void elect() {

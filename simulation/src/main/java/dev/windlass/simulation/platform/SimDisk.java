@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -111,6 +112,13 @@ public final class SimDisk {
             @Override
             public Space space() {
                 return new Space(machine.node(), machine.freeDiskBytes(), ledgerBytes.getAsLong());
+            }
+
+            @Override
+            public CompletableFuture<Void> probe(int bytes) {
+                CompletableFuture<Void> synced = new CompletableFuture<>();
+                process.after(machine.disk().take(bytes), () -> synced.complete(null));
+                return synced;
             }
 
             @Override

@@ -4,6 +4,7 @@ import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.simulation.world.NodeProcess;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +22,7 @@ final class SimLedgers implements Ledgers {
     private final Site site;
     private final NodeProcess process;
     private Set<Integer> avoided = Set.of();
+    private Set<Integer> slow = Set.of();
 
     SimLedgers(Site site, NodeProcess process) {
         this.site = site;
@@ -88,6 +90,11 @@ final class SimLedgers implements Ledgers {
     }
 
     @Override
+    public void avoidSlow(Set<Integer> nodes) {
+        slow = Set.copyOf(nodes);
+    }
+
+    @Override
     public void setThrifty(boolean thrifty) {}
 
     @Override
@@ -102,12 +109,19 @@ final class SimLedgers implements Ledgers {
         return avoided.contains(node);
     }
 
+    /** Moves a ledger's copies off slow nodes, as far as others can take them. */
+    void leaveSlowNodes(Ledger ledger) {
+        if (ledger.holders().stream().anyMatch(slow::contains)) {
+            place(ledger.holders()).ifPresent(ledger::moveTo);
+        }
+    }
+
     boolean takesWrites(int node) {
         return site.topology().answers(process.node(), node)
                 && !site.topology().machine(node).isDiskFull();
     }
 
-    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. */
+    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. Slow ones come last. */
     Optional<List<Integer>> place(List<Integer> present) {
         int nodes = site.topology().nodes();
         int copies = Math.min(COPIES, nodes);
@@ -117,7 +131,8 @@ final class SimLedgers implements Ledgers {
             return Optional.empty();
         }
         Collections.shuffle(able, site.world().random());
-        able.sort((a, b) -> Boolean.compare(present.contains(b), present.contains(a)));
+        able.sort(
+                Comparator.<Integer, Boolean>comparing(slow::contains).thenComparing(node -> !present.contains(node)));
         return Optional.of(List.copyOf(able.subList(0, copies)));
     }
 

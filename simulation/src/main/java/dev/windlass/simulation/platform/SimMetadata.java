@@ -4,6 +4,7 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.simulation.world.NodeProcess;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
@@ -30,6 +31,13 @@ record SimMetadata(Site site, NodeProcess process) implements Metadata {
     public CompletableFuture<Void> delete(String key) {
         return call(Operation.METADATA_DELETE, () -> site.metadata().delete(key))
                 .thenAccept(_ -> {});
+    }
+
+    @Override
+    public void avoidSlow(Set<Integer> nodes) {
+        if (nodes.contains(process.node())) {
+            site.quorum().stepDown(process.node());
+        }
     }
 
     private <T> CompletableFuture<T> call(Operation operation, StoreCall.Effect<T> effect) {

@@ -1,6 +1,7 @@
 package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.World;
 import java.io.IOException;
@@ -67,12 +68,28 @@ final class SimWriter extends SimReader implements Ledgers.Writer {
         } else if (world.chance(site.weather().storeFailure())) {
             answer(() -> fail("a copy reported an error"));
         } else if (ledger.holders().stream().allMatch(client::takesWrites)) {
+            client.leaveSlowNodes(ledger);
+            long micros = microsForSlowParts(target);
             ledger.syncUpTo(target);
-            answer(() -> confirm(target));
+            process.after(micros + StoreCall.tripMicros(site, process), () -> confirm(target));
         } else {
             boolean expected = ledger.holders().stream().allMatch(n -> client.takesWrites(n) || client.avoids(n));
             process.after(expected ? 0 : world.random().nextInt(COPY_TIME_OUT_MICROS), () -> moveToSpare(target));
         }
+    }
+
+    /** Returns how much longer the slowest copy takes for a round than a healthy one. */
+    private long microsForSlowParts(int target) {
+        long bytes = ledger.entries(ledger.synced(), target).stream()
+                .mapToLong(entry -> entry.bytes().length)
+                .sum();
+        Machine writer = process.machine();
+        return ledger.holders().stream()
+                .map(site.topology()::machine)
+                .mapToLong(
+                        holder -> writer.sendTo(holder, bytes) + holder.disk().take(bytes) + holder.sendTo(writer, 0))
+                .max()
+                .orElseThrow();
     }
 
     private void moveToSpare(int target) {

@@ -78,6 +78,10 @@ public final class Site {
         return metadata;
     }
 
+    public int metadataLeader() {
+        return quorum.leader();
+    }
+
     public LedgerStore ledgers() {
         return ledgers;
     }

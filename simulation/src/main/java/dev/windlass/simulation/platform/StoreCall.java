@@ -48,7 +48,8 @@ final class StoreCall<T> {
             Site site, NodeProcess caller, Operation operation, BooleanSupplier reachable, Effect<T> effect) {
         StoreCall<T> call = new StoreCall<>(site, caller, operation, reachable, effect);
         if (site.meter().admits(operation, caller)) {
-            site.world().after(tripMicros(site, caller), call::arrive);
+            site.world()
+                    .after(tripMicros(site, caller) + site.quorum().microsForSlowLinks(caller.machine()), call::arrive);
         }
         return call.result;
     }

@@ -11,6 +11,10 @@ public final class Machine {
 
     private final World world;
     private final int node;
+    private final Throttle uplink;
+    private final Throttle downlink;
+    private final Throttle disk;
+    private long sendDelayMicros;
     private NodeProcess process;
     private long clockErrorMillis;
     private int slowdown = 1;
@@ -23,6 +27,9 @@ public final class Machine {
     public Machine(World world, int node) {
         this.world = world;
         this.node = node;
+        this.uplink = new Throttle(world);
+        this.downlink = new Throttle(world);
+        this.disk = new Throttle(world);
         this.process = new NodeProcess(world, this);
         process.kill();
     }
@@ -54,6 +61,27 @@ public final class Machine {
     /** Returns how long this machine takes for what a healthy one does in the given time. */
     public long slowed(long micros) {
         return micros * slowdown;
+    }
+
+    /** Queues bytes for another machine, and returns how much longer they take than between two healthy ones. */
+    public long sendTo(Machine other, long bytes) {
+        return other.node == node ? 0 : sendDelayMicros + Math.max(uplink.take(bytes), other.downlink.take(bytes));
+    }
+
+    void setSendDelayMicros(long micros) {
+        sendDelayMicros = micros;
+    }
+
+    Throttle uplink() {
+        return uplink;
+    }
+
+    Throttle downlink() {
+        return downlink;
+    }
+
+    public Throttle disk() {
+        return disk;
     }
 
     public int jobSlowdown() {

@@ -1,0 +1,64 @@
+package dev.windlass.cluster.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Overwrites the start of a file without a name, and syncs it. An overwrite needs no commit of the file system's journal,
+ * so it waits for the device and not for other files' unwritten data.
+ */
+final class DiskProbe {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
+    private static final int BLOCK_BYTES = 4 << 10;
+
+    private final Path file;
+    private final Executor thread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("disk-probe").daemon().factory());
+    private @Nullable FileChannel channel;
+
+    /** The write that has not begun yet. Calls share it, so that none pile up behind a disk that hangs. */
+    private @Nullable CompletableFuture<Void> next;
+
+    private int nextBytes;
+
+    DiskProbe(Path directory) {
+        this.file = directory.resolve("probe");
+    }
+
+    synchronized CompletableFuture<Void> sync(int bytes) {
+        if (next == null) {
+            nextBytes = BLOCK_BYTES;
+            next = CompletableFuture.runAsync(() -> write(begin()), thread);
+        }
+        nextBytes = Math.max(nextBytes, bytes);
+        return next;
+    }
+
+    private synchronized int begin() {
+        next = null;
+        return nextBytes;
+    }
+
+    private void write(int bytes) {
+        try {
+            if (channel == null) {
+                channel = FileChannel.open(
+                        file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+            }
+            channel.write(ByteBuffer.allocate(bytes), 0);
+            channel.force(/* metaData= */ false);
+        } catch (IOException e) {
+            // A disk that is full or broken is not slow, and the ledgers report it.
+            LOG.debug("Could not write {}", file, e);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.windlass.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cluster.NodeConfig;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the voters and their clients do about a node that the coordinator has found slow. */
+class SlowVoterTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aClientLeavesASlowVoterUnlessNoOtherAnswersAndReturnsLater() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            NodeConfig config = voters.config(0);
+            try (Sessions sessions = new Sessions(config, new Strain(1))) {
+                voters.start(voters.all());
+                voters.awaitServing(voters.all());
+                Voters.await("a session with voter 0", () -> voterOf(sessions) == 0);
+
+                config.known().noteSlow(Set.of(0));
+                assertThat(voterOf(sessions)).isNotZero();
+
+                config.known().noteSlow(Set.of(0, 1, 2));
+                assertThat(voterOf(sessions)).isBetween(0, 2);
+
+                config.known().noteSlow(Set.of());
+                Voters.await("a session with voter 0", () -> voterOf(sessions) == 0);
+            }
+        }
+    }
+
+    @Test
+    void aSlowLeaderLetsAnotherLead() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            NodeConfig[] configs = {voters.config(0), voters.config(1), voters.config(2)};
+            voters.start(configs);
+            voters.awaitServing(voters.all());
+            int leader = voters.leader();
+
+            configs[leader].known().noteSlow(Set.of(leader));
+
+            Voters.await("another leader", () -> voters.leader() != leader);
+        }
+    }
+
+    private static int voterOf(Sessions sessions) {
+        CompletableFuture<Integer> voter = new CompletableFuture<>();
+        sessions.acquire(voter, session -> voter.complete(session.voter()));
+        return voter.join();
+    }
+}
