@@ -69,6 +69,19 @@ records, which brokers forget, and they would have pushed the real ones out of t
 leader's epoch apart, and a partition counts as caught up only under that leader. Otherwise another member would close the window of
 records that the owner has not noticed yet.
 
+I then ran two source processes against a real node and three broker processes for 150 s, at 10,000 records a second. The leader was killed
+and a stale replica elected again and again, while sources were killed or paused and the node was paused. That found two things that the
+scripted tests had not:
+
+| Run | Elections | Records in the last log | Skipped | Counted twice | Found |
+|---|---|---|---|---|---|
+| classic | 17 | 902,027 | 0 | 0 | |
+| consumer | 16 | 1,106,655 | 0 | 0 | A source that was paused past its session stopped at `UNKNOWN_MEMBER_ID`, since it asked for offsets before it had heard. |
+| consumer | 16 | 1,118,366 | 0 | 225 | Four unfinished batches vanished, were given up, and came back under new keys. |
+
+I had known of the second, and had written it down as too rare to mend. But an unfinished batch is always at the end of the log, which is
+just what an election takes. A commit now keeps the keys of up to 16 lost batches.
+
 ## What a 422 means
 
 The cluster has judged that key with other bytes, and its verdict cannot be had. The records that are left were probably

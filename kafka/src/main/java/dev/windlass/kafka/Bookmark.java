@@ -3,7 +3,10 @@ package dev.windlass.kafka;
 import dev.windlass.client.Batch;
 import dev.windlass.client.Link;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -16,9 +19,13 @@ import java.util.stream.Stream;
  * @param lastTime the time of the last link that counts towards {@code time}
  * @param intents the batches that may have been sent. The first starts at the position, and each other where the one
  *     before it ends. A batch has records of one leader epoch.
+ * @param lost batches that may have been sent, and whose records the log lacks. A former leader can bring them back.
  */
-record Bookmark(Progress progress, long time, long lastTime, List<Intent> intents) {
+record Bookmark(Progress progress, long time, long lastTime, List<Intent> intents, List<Intent> lost) {
     static final long NO_TIME = Long.MIN_VALUE;
+
+    /** They take about 1 KiB of a commit's metadata, and so may lost ones. A broker allows 4 KiB by default. */
+    static final int MAX_INTENTS = 16;
 
     /** A batch's key and the place after its last record, fixed before it is first sent. */
     record Intent(String key, Position end) {
@@ -35,7 +42,7 @@ record Bookmark(Progress progress, long time, long lastTime, List<Intent> intent
     }
 
     static Bookmark at(long offset) {
-        return new Bookmark(Progress.upTo(Position.at(offset)), NO_TIME, NO_TIME, List.of());
+        return new Bookmark(Progress.upTo(Position.at(offset)), NO_TIME, NO_TIME, List.of(), List.of());
     }
 
     Position position() {
@@ -56,30 +63,49 @@ record Bookmark(Progress progress, long time, long lastTime, List<Intent> intent
                 progress,
                 time,
                 lastTime,
-                Stream.concat(intents.stream(), Stream.of(batch)).toList());
+                Stream.concat(intents.stream(), Stream.of(batch)).toList(),
+                lost);
     }
 
     /**
-     * Goes to the first unread record of a leader's log, and gives up the intended records that this log lacks. A batch
-     * that is cut short keeps its key, so that the rest of it cannot count twice.
+     * Goes to the first unread record of a leader's log, and intends the unfinished batches that this log has. A batch that
+     * is cut short keeps its key, so that the rest of it cannot count twice.
      */
     Bookmark in(LeaderLog log) {
-        List<Intent> kept = new ArrayList<>();
+        List<Intent> present = new ArrayList<>();
+        List<Intent> absent = new ArrayList<>();
         long start = log.firstUnread().offset();
-        for (Intent intent : intents) {
-            Position end = intent.end();
-            long keptEnd = Math.min(end.offset(), log.endOf(end.epoch()).orElse(start));
-            if (keptEnd > start) {
-                kept.add(new Intent(intent.key(), new Position(keptEnd, end.epoch())));
-                start = keptEnd;
+        for (Intent batch : unfinished()) {
+            Position end = batch.end();
+            long presentUntil = Math.min(end.offset(), log.endOf(end.epoch()).orElse(-1));
+            if (presentUntil > start) {
+                present.add(new Intent(batch.key(), new Position(presentUntil, end.epoch())));
+                start = presentUntil;
+            }
+            if (presentUntil < end.offset() && end.hasEpoch()) {
+                absent.add(batch);
             }
         }
-        return new Bookmark(progress.movedTo(log.firstUnread()).under(log.leaderEpoch()), time, lastTime, kept);
+        if (absent.size() > MAX_INTENTS) {
+            absent.removeAll(lost);
+        }
+        return new Bookmark(
+                progress.movedTo(log.firstUnread()).under(log.leaderEpoch()), time, lastTime, present, absent);
+    }
+
+    /** Returns the batches in the order that they have in any log. One that was cut short is whole again. */
+    private List<Intent> unfinished() {
+        Map<String, Intent> byKey = new HashMap<>();
+        Stream.concat(intents.stream(), lost.stream()).forEach(batch -> byKey.put(batch.key(), batch));
+        return byKey.values().stream()
+                .sorted(Comparator.comparing(
+                        Intent::end, Comparator.comparingInt(Position::epoch).thenComparingLong(Position::offset)))
+                .toList();
     }
 
     /** Skips offsets that hold no record. There must be no intent. */
     Bookmark movedTo(Position place) {
-        return new Bookmark(progress.movedTo(place), time, lastTime, List.of());
+        return new Bookmark(progress.movedTo(place), time, lastTime, List.of(), lost);
     }
 
     /**
@@ -97,6 +123,7 @@ record Bookmark(Progress progress, long time, long lastTime, List<Intent> intent
                 progress.movedTo(intents.getFirst().end()),
                 reached,
                 last,
-                List.copyOf(intents.subList(1, intents.size())));
+                List.copyOf(intents.subList(1, intents.size())),
+                lost);
     }
 }

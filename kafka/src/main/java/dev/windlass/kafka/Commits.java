@@ -16,6 +16,7 @@ import org.apache.kafka.common.KafkaException;
  *
  * <pre>
  * windlass 4 TOPIC_ID OFFSET LEADER_EPOCH [EPOCH:REACHED,]... TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
+ *     [lost [KEY END_OFFSET END_EPOCH]...]
  * windlass 3 TOPIC_ID OFFSET TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
  * windlass 2 TIME LAST_TIME [KEY END_OFFSET]...
  * windlass 1 TIME LAST_TIME [KEY END_OFFSET]
@@ -26,6 +27,7 @@ import org.apache.kafka.common.KafkaException;
 record Commits(String topic, String topicId, String group) {
     private static final String MARK = "windlass";
     private static final String VERSION = "4";
+    private static final String LOST = "lost";
 
     OffsetAndMetadata write(Bookmark bookmark) {
         StringJoiner words = new StringJoiner(" ").add(MARK).add(VERSION).add(topicId);
@@ -35,11 +37,16 @@ record Commits(String topic, String topicId, String group) {
                 .map(end -> end.epoch() + ":" + end.offset() + ",")
                 .collect(joining()));
         words.add(bookmark.time() + " " + bookmark.lastTime());
-        for (Bookmark.Intent intent : bookmark.intents()) {
-            words.add(intent.key() + " " + intent.end().offset() + " "
-                    + intent.end().epoch());
+        addBatches(bookmark.intents(), words);
+        if (!bookmark.lost().isEmpty()) {
+            addBatches(bookmark.lost(), words.add(LOST));
         }
         return bookmark.position().with(words.toString());
+    }
+
+    private static void addBatches(List<Bookmark.Intent> batches, StringJoiner words) {
+        batches.forEach(batch -> words.add(
+                batch.key() + " " + batch.end().offset() + " " + batch.end().epoch()));
     }
 
     /** Returns the bookmark, or nothing if another program set the offset, with or without the old metadata. */
@@ -89,11 +96,21 @@ record Commits(String topic, String topicId, String group) {
     }
 
     private static Bookmark bookmark(Progress progress, List<String> words, boolean hasEpochs) {
+        int lostAt = words.contains(LOST) ? words.indexOf(LOST) : words.size();
+        return new Bookmark(
+                progress,
+                Long.parseLong(words.get(0)),
+                Long.parseLong(words.get(1)),
+                batches(words.subList(2, lostAt), hasEpochs),
+                batches(words.stream().skip(lostAt + 1L).toList(), hasEpochs));
+    }
+
+    private static List<Bookmark.Intent> batches(List<String> words, boolean hasEpochs) {
         List<Bookmark.Intent> intents = new ArrayList<>();
-        for (int word = 2; word < words.size(); word += hasEpochs ? 3 : 2) {
+        for (int word = 0; word < words.size(); word += hasEpochs ? 3 : 2) {
             int epoch = hasEpochs ? Integer.parseInt(words.get(word + 2)) : Position.NO_EPOCH;
             intents.add(new Bookmark.Intent(words.get(word), new Position(Long.parseLong(words.get(word + 1)), epoch)));
         }
-        return new Bookmark(progress, Long.parseLong(words.get(0)), Long.parseLong(words.get(1)), intents);
+        return intents;
     }
 }

@@ -11,9 +11,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class Feed {
     private static final long MAX_BYTES = 16 << 20;
 
-    /** They take about 1 KiB of a commit's metadata, of which a broker allows 4 KiB by default. */
-    private static final int MAX_INTENTS = 16;
-
     /** The bookmark's first intents, as far as all their records are fetched. */
     private final Deque<Parcel> parcels = new ArrayDeque<>();
 
@@ -98,7 +95,7 @@ final class Feed {
         boolean isDue = intents == 0
                 ? !loose.isEmpty()
                 : mayJoinOthers
-                        && intents < MAX_INTENTS
+                        && intents < Bookmark.MAX_INTENTS
                         && intents == parcels.size()
                         && loose.size() >= Batch.SAFE_LINKS;
         if (isDue) {

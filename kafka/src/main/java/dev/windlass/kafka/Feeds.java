@@ -232,7 +232,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private void reportLoss(TopicPartition partition, Bookmark before, Bookmark after) {
         Position read = before.position();
         boolean lostRead = read.offset() != after.offset() || (read.hasEpoch() && !read.equals(after.position()));
-        boolean lostIntended = !before.intents().equals(after.intents());
+        boolean lostIntended = firstLostOffset(before, after) < before.intendedUntil();
         if (lostRead || lostIntended) {
             losses.incrementAndGet();
         }
@@ -246,10 +246,19 @@ final class Feeds implements ConsumerRebalanceListener {
         if (lostIntended) {
             LOG.warn(
                     "Kafka has lost offsets {} to {} of {}, which were on their way to the cluster and may not have arrived",
-                    after.intents().isEmpty() ? before.offset() : after.intendedUntil(),
+                    firstLostOffset(before, after),
                     before.intendedUntil() - 1,
                     partition);
         }
+    }
+
+    private static long firstLostOffset(Bookmark before, Bookmark after) {
+        List<String> keys = before.intents().stream().map(Bookmark.Intent::key).toList();
+        return after.intents().stream()
+                .filter(batch -> keys.contains(batch.key()))
+                .mapToLong(batch -> batch.end().offset())
+                .max()
+                .orElse(before.offset());
     }
 
     /** Commits the bookmarks that have changed. Kafka refuses this from a member that has lost the partitions. */

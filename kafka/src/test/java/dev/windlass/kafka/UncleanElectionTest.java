@@ -113,7 +113,7 @@ class UncleanElectionTest extends SourceFixture {
     }
 
     @Test
-    void recordsOfAnEarlierEpochAreNotTakenForAnUnfinishedBatchOfALaterOne() throws Exception {
+    void anUnfinishedBatchIsNotConfusedWithAnEarlierEpochAndCountsOnceWhenItComesBack() throws Exception {
         produce(0, 0, 100, 0);
         readUpTo(100);
         brokerB.stop();
@@ -124,6 +124,11 @@ class UncleanElectionTest extends SourceFixture {
 
         replace(brokerB, brokerA);
         readUpTo(250);
+
+        assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(350));
+
+        replace(brokerA, brokerB);
+        readUpTo(200);
 
         assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(350));
     }

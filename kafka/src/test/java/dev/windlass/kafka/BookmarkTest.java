@@ -1,0 +1,45 @@
+package dev.windlass.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.kafka.Bookmark.Intent;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Epoch 1 has been read to offset 10, and two batches follow that: to 20 in the same epoch, and to 30 in epoch 2. */
+class BookmarkTest {
+    private static final Position READ = new Position(10, 1);
+    private static final Intent FIRST = new Intent("first", new Position(20, 1));
+    private static final Intent SECOND = new Intent("second", new Position(30, 2));
+    private static final Bookmark BOOKMARK =
+            Bookmark.at(0).movedTo(READ).intending(FIRST).intending(SECOND);
+
+    private static final LeaderLog CUT = new LeaderLog(3, READ, List.of(new Position(15, 1), new Position(40, 3)));
+    private static final List<Position> WHOLE = List.of(FIRST.end(), SECOND.end(), new Position(30, 4));
+
+    @Test
+    void aLogThatIsCutInsideABatchKeepsItsStartUnderItsKey() {
+        Bookmark cut = BOOKMARK.in(CUT);
+
+        assertThat(cut.intents()).containsExactly(new Intent("first", new Position(15, 1)));
+        assertThat(cut.lost()).containsExactly(FIRST, SECOND);
+    }
+
+    @Test
+    void batchesThatComeBackAreAsTheyWere() {
+        Bookmark back = BOOKMARK.in(CUT).in(new LeaderLog(4, READ, WHOLE));
+
+        assertThat(back.intents()).containsExactly(FIRST, SECOND);
+        assertThat(back.lost()).isEmpty();
+    }
+
+    @Test
+    void batchesThatComeBackTakeThePlaceOfThoseOfTheOtherLog() {
+        Intent other = new Intent("other", new Position(40, 3));
+
+        Bookmark back = BOOKMARK.in(CUT).settling().intending(other).in(new LeaderLog(4, new Position(15, 1), WHOLE));
+
+        assertThat(back.intents()).containsExactly(FIRST, SECOND);
+        assertThat(back.lost()).containsExactly(other);
+    }
+}
