@@ -17,7 +17,7 @@ public enum Limit {
     CHECKPOINT_PAGE_ROWS(32_768, 4),
     /** How much of a saved loop is encoded in one trip to a compute thread. */
     CUT_SLICE_BYTES(256 << 10, 256),
-    /** How much of an image is written at once. A promotion can cut the image short between two slices. */
+    /** How much of a local copy is written or checked at once. A promotion can cut an image short between two slices. */
     IMAGE_SLICE_BYTES(8 << 20, 256),
     /** How much of a window's input one request reads back. */
     INPUT_PAGE_BYTES(1 << 20, 64),

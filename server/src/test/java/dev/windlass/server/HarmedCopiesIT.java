@@ -8,8 +8,12 @@ import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,7 +23,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Whatever happens to the files under {@code copies/} while the nodes are down, every kept window stays exact. */
+/** Whatever happens to the files under {@code copies/}, every kept window stays exact. */
 class HarmedCopiesIT {
     private static final int NODES = 3;
     private static final int ACCOUNTS = 150_000;
@@ -68,22 +72,47 @@ class HarmedCopiesIT {
         }
     }
 
+    @Test
+    void exportsStayExactWhileTheFilesOfRunningNodesAreHarmed(@TempDir Path directory) throws IOException {
+        try (RunningCluster cluster =
+                RunningCluster.create(directory, NODES, "--clock", "manual", "--partitions", "3")) {
+            for (int window = 0; window < 4; window++) {
+                publishWindow(cluster);
+            }
+            for (boolean cutShort : List.of(false, true)) {
+                RunningCluster.await("spilled pages", () -> has(directory, "part-0"));
+                assertThat(labels(cluster, 0).equals(labelsByWindow.get(0))).isTrue();
+                for (Path file : copies(directory)) {
+                    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                        if (cutShort) {
+                            channel.truncate(0);
+                        } else {
+                            channel.write(ByteBuffer.allocate((int) channel.size()), 0);
+                        }
+                    } catch (NoSuchFileException _) {
+                        // Its node has just deleted it.
+                    }
+                }
+                for (int window = 0; window < labelsByWindow.size(); window++) {
+                    assertThat(labels(cluster, window).equals(labelsByWindow.get(window)))
+                            .as("window %d is exact", window)
+                            .isTrue();
+                }
+            }
+        }
+    }
+
     private void harm(Path file, Harm harm, Map<Path, byte[]> earlier) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        // The end of a file of spilled pages is a hole.
-        int used = bytes.length;
-        while (used > 0 && bytes[used - 1] == 0) {
-            used--;
-        }
-        if (harm == Harm.MISSING || used == 0) {
+        if (harm == Harm.MISSING || bytes.length == 0) {
             Files.delete(file);
         } else if (harm == Harm.STALE) {
             Files.write(file, earlier.getOrDefault(file, bytes));
         } else if (harm == Harm.TORN) {
-            Files.write(file, Arrays.copyOf(bytes, random.nextInt(used)));
+            Files.write(file, Arrays.copyOf(bytes, random.nextInt(bytes.length)));
         } else {
-            bytes[random.nextInt(used)] ^= 1;
-            Files.write(file, Arrays.copyOf(bytes, used));
+            bytes[random.nextInt(bytes.length)] ^= 1;
+            Files.write(file, bytes);
         }
     }
 

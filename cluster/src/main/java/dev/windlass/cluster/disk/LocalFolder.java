@@ -8,14 +8,12 @@ import dev.windlass.engine.platform.Folder;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link Folder} that is a directory, which comes into being with its first file. */
 final class LocalFolder implements Folder {
@@ -91,8 +89,6 @@ final class LocalFolder implements Folder {
 
     private final class OpenFile implements File {
         private final FileChannel channel;
-        private @Nullable Arena mappings;
-        private MemorySegment mapped = MemorySegment.NULL;
 
         OpenFile(FileChannel channel) {
             this.channel = channel;
@@ -126,17 +122,6 @@ final class LocalFolder implements Folder {
             });
         }
 
-        /** Mapping makes a shorter file that long, with a hole that takes no room. */
-        @Override
-        public MemorySegment map(long bytes) {
-            if (mapped.byteSize() < bytes) {
-                Arena arena = mappings == null ? Arena.ofShared() : mappings;
-                mappings = arena;
-                mapped = call(() -> channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes, arena));
-            }
-            return mapped;
-        }
-
         @Override
         public void sync() {
             run(() -> channel.force(false));
@@ -144,10 +129,6 @@ final class LocalFolder implements Folder {
 
         @Override
         public void close() {
-            if (mappings != null) {
-                mappings.close();
-                mappings = null;
-            }
             run(channel::close);
         }
     }

@@ -1,6 +1,5 @@
 package dev.windlass.cluster.disk;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,18 +56,6 @@ class LocalFolderTest {
             assertThatThrownBy(() -> file.read(1, MemorySegment.ofArray(read)))
                     .isInstanceOf(UncheckedIOException.class);
         }
-    }
-
-    @Test
-    void aMappingShowsLaterWritesOutlivesADeletionAndEndsWithItsFile() {
-        MemorySegment mapped;
-        try (Folder.File file = folder.open("a")) {
-            mapped = file.map(1 << 20);
-            file.write(100_000, MemorySegment.ofArray(new byte[] {5}));
-            folder.delete("a");
-            assertThat(mapped.get(JAVA_BYTE, 100_000)).isEqualTo((byte) 5);
-        }
-        assertThat(mapped.scope().isAlive()).isFalse();
     }
 
     @Test

@@ -51,6 +51,7 @@ final class Assignment {
     private final Map<Integer, Share> leaving = new TreeMap<>();
 
     private final List<Integer> orphans = new ArrayList<>();
+    private final List<Integer> damaged = new ArrayList<>();
 
     /** A partition that should go to another node. */
     record Handover(int partition, int to) {}
@@ -93,6 +94,11 @@ final class Assignment {
                 orphans.add(partition);
             }
         }
+    }
+
+    /** Has the {@link #next} plan give these partitions new owners, because the copies at their present ones are damaged. */
+    void noteDamaged(List<Integer> partitions) {
+        damaged.addAll(partitions);
     }
 
     Copies copies() {
@@ -152,8 +158,11 @@ final class Assignment {
         long epoch = old.epoch() + 1;
         int[] owners = Arrays.copyOf(old.owners(), old.shape().partitions());
         long[] ownedSince = Arrays.copyOf(old.ownedSince(), owners.length);
-        List<Handover> moves =
-                orphans.isEmpty() ? handovers().stream().filter(this::isReady).toList() : placeOrphans();
+        damaged.removeAll(orphans);
+        List<Handover> moves = orphans.isEmpty() && damaged.isEmpty()
+                ? handovers().stream().filter(this::isReady).toList()
+                : Stream.concat(placeOrphans().stream(), placeDamaged().stream())
+                        .toList();
         for (Handover move : moves) {
             owners[move.partition()] = move.to();
             ownedSince[move.partition()] = epoch;
@@ -195,6 +204,21 @@ final class Assignment {
                                     .thenComparing(leastToRestore));
             to.received().add(partition);
             moves.add(new Handover(partition, to.node()));
+        }
+        return moves;
+    }
+
+    /** A partition goes to a standby that has caught up. Without one, its owner starts anew, from the journal. */
+    private List<Handover> placeDamaged() {
+        List<Handover> moves = new ArrayList<>();
+        for (int partition : damaged) {
+            int owner = old.owners()[partition];
+            Optional<Share> standby = holdersOf(partition).stream()
+                    .filter(share -> share.node() != owner && copies.has(share.node(), partition, Copy.Warmth.ON_DISK))
+                    .filter(share -> hasRoom(share, partition))
+                    .min(warmestFirst(partition));
+            standby.ifPresent(share -> share.received().add(partition));
+            moves.add(new Handover(partition, standby.map(Share::node).orElse(owner)));
         }
         return moves;
     }

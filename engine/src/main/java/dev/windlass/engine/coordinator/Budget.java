@@ -72,8 +72,9 @@ final class Budget {
 
     void review(Control control) {
         Plan plan = control.plan();
-        if (!control.base().equals(reached)) {
-            reached = control.base();
+        Version next = new Version(control.published() + 1, control.passes().count());
+        if (!next.equals(reached)) {
+            reached = next;
             sinceProgress.restart();
         }
         if (sinceReview.isWithin(REVIEW_MILLIS) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {

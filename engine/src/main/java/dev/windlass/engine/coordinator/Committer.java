@@ -114,8 +114,7 @@ final class Committer {
     }
 
     private void start(Control control, long[] windows, boolean isEarly) {
-        batch = new Batch(
-                ++batches, control.published(), windows, control.passes().count(), isEarly);
+        batch = new Batch(++batches, windows, control.passes().count(), isEarly);
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {
@@ -190,7 +189,8 @@ final class Committer {
                 closing.watermarkAt(),
                 closing.closedAt(),
                 Math.max(clusterTime, closing.closedAt()));
-        return control.withHistory(control.history().with(commit));
+        // A window without passes leaves the base as it is.
+        return control.withHistory(control.history().with(commit, control.base()));
     }
 
     private List<Commit.Total> named(long[] totals) {

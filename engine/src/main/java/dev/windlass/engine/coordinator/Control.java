@@ -74,12 +74,13 @@ record Control(
         return underway.cut();
     }
 
-    /** Returns the changes that a new plan keeps. A restore's are kept from before they are published. */
+    /** Returns the last pass that a new plan keeps. A restore's changes are kept from before they are published. */
     Version base() {
         if (passes().count() > 0) {
             return new Version(published() + 1, passes().count());
         }
-        return Version.endOf(origin != null && origin.empty() ? Math.max(origin.window(), published()) : published());
+        return history.lastPass()
+                .orLater(origin != null && origin.empty() ? Version.endOf(origin.window()) : Version.EMPTY);
     }
 
     Control claimedBy(int node) {

@@ -2,18 +2,25 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commits of all kept windows, in order and without gaps: older ones in numbered pages, the latest here.
  *
  * @param firstPage the first that is still stored
  * @param nextPage the first that is not written yet
+ * @param committed the last pass that any commit holds, unless an earlier release made all of them
  */
-record History(long firstPage, long nextPage, List<Commit> recent) {
-    static final History EMPTY = new History(0, 0, List.of());
+record History(
+        long firstPage,
+        long nextPage,
+        List<Commit> recent,
+        @Nullable Version committed) {
+    static final History EMPTY = new History(0, 0, List.of(), null);
 
     Optional<Commit> latest() {
         return recent.isEmpty() ? Optional.empty() : Optional.of(recent.getLast());
@@ -27,9 +34,15 @@ record History(long firstPage, long nextPage, List<Commit> recent) {
         return latest().map(Commit::totals).orElse(List.of());
     }
 
-    History with(Commit commit) {
+    /** Returns the last pass that any commit holds. A later one over a published window was dropped, wherever it is logged. */
+    Version lastPass() {
+        return committed == null ? Version.endOf(published()) : committed;
+    }
+
+    /** Adds a commit that holds its window's passes up to {@code lastPass}, or none if that is an earlier window's. */
+    History with(Commit commit, Version lastPass) {
         List<Commit> all = new ArrayList<>(recent);
         all.add(commit);
-        return new History(firstPage, nextPage, all);
+        return new History(firstPage, nextPage, all, lastPass);
     }
 }

@@ -48,7 +48,7 @@ final class HistoryPages {
             fibers.await(metadata.delete(key(firstPage)));
             cache.remove(firstPage++);
         }
-        return new History(firstPage, nextPage, List.copyOf(recent));
+        return new History(firstPage, nextPage, List.copyOf(recent), stored.committed());
     }
 
     /** Returns the first commit that passes a test, among those of the given window and later ones. */

@@ -6,6 +6,7 @@ import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when one plan must give way to another: for other {@linkplain Membership members}, for a more even
- * {@link Assignment}, or to end an attempt that has failed or been cancelled.
+ * {@link Assignment}, to replace a damaged copy, or to end an attempt that has failed or been cancelled.
  */
 final class Planner {
     private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
@@ -94,7 +95,7 @@ final class Planner {
         }
         // Without room on the disks, another attempt would fail like the last.
         boolean retry = awaitsRetry && !retries.isWaiting() && (cancelled || budget.canWriteLedgers());
-        boolean renew = !hasPlanned || retry || placement.isTimeToHandOver(plan, lull);
+        boolean renew = !hasPlanned || retry || !damagedUnder(plan).isEmpty() || placement.isTimeToHandOver(plan, lull);
         Predicate<List<Plan.Member>> isDue = members -> renew || !members.equals(plan.members());
         budget.setOverload(null);
         Optional<List<Plan.Member>> chosen = membership.choose(plan, lull).filter(isDue);
@@ -114,10 +115,20 @@ final class Planner {
     private Optional<Plan> planFor(List<Plan.Member> members, Control control) {
         Control kept = mayGoOn(control.passes(), members) ? control : control.afresh();
         Assignment assignment = placement.assignment(control.plan(), members);
+        assignment.noteDamaged(damagedUnder(control.plan()));
         Plan next = assignment.next(members.size() >= node.tuning().gridFromNodes(), kept.base(), kept.cut());
         Optional<Room> overload = assignment.overload();
         budget.setOverload(overload.orElse(null));
         return overload.isEmpty() ? Optional.of(next) : Optional.empty();
+    }
+
+    /** Damage is no failure of the attempt. So its passes are kept, and no pause comes before the plan that mends it. */
+    private List<Integer> damagedUnder(Plan plan) {
+        return plan.members().stream()
+                .flatMap(member -> roster.current(member, plan).stream())
+                .flatMapToInt(report -> Arrays.stream(report.loop().damaged()))
+                .boxed()
+                .toList();
     }
 
     /** A job that failed may have been mended since, and must not go on from the old code's work. */

@@ -7,6 +7,7 @@ import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Origin;
+import dev.windlass.engine.state.Version;
 import dev.windlass.engine.wire.Request;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -98,6 +99,6 @@ final class RestoreDesk {
                         watermark.firstOpen() > commit.last()
                                 ? watermark
                                 : watermark.closedBelow(commit.last() + 1, commit.watermarkAt(), commit.closedAt()))
-                .withHistory(History.EMPTY.with(commit));
+                .withHistory(History.EMPTY.with(commit, Version.endOf(commit.last())));
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** What a fiber can wait for. Every wait but {@link #compute} ends at once when the fiber's scope is cancelled. */
 public final class Fibers {
@@ -39,6 +40,10 @@ public final class Fibers {
     /** Returns the monotonic time in milliseconds. */
     public long now() {
         return scheduler.monotonicMillis();
+    }
+
+    public RandomGenerator random() {
+        return scheduler.random();
     }
 
     public Scope newScope() {

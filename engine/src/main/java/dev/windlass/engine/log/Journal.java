@@ -47,7 +47,7 @@ public final class Journal {
             throw EngineException.unavailable("Another node has taken over '" + name + "'");
         }
         // Claim first and seal second: otherwise a live earlier writer could keep escaping into new ledgers.
-        manifest.update(current -> current.openedIn(epoch));
+        manifest.update(current -> current.openedIn(epoch, storage.fibers().random()));
         long end = 0;
         if (!manifest.value().segments().isEmpty()) {
             Manifest.Segment last = manifest.value().segments().getLast();
@@ -71,6 +71,11 @@ public final class Journal {
     /** Returns the position after the last confirmed record. */
     public long end() {
         return appender.end();
+    }
+
+    /** Like {@link JournalView#stampOf}. */
+    public long stampOf(Span record) {
+        return Manifest.Segment.stampOf(record, manifest.value().segments());
     }
 
     /** Returns why records cannot be confirmed now, or nothing if they can. */
@@ -166,6 +171,6 @@ public final class Journal {
     /** The manifest names a new segment a moment before the appender moves on to it. */
     private Manifest.Segment confirmedPartOf(Manifest.Segment open) {
         int entries = Span.segmentOf(appender.end()) == open.number() ? Span.entryOf(appender.end()) : 0;
-        return new Manifest.Segment(open.number(), open.ledgerId(), entries);
+        return open.endedAfter(entries);
     }
 }

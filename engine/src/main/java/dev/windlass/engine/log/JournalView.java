@@ -41,6 +41,14 @@ public final class JournalView {
                 .anyMatch(kept -> kept.start() <= span.start() && span.end() <= kept.end());
     }
 
+    /**
+     * Returns the stamp of a record that the journal {@linkplain #holds holds}. Together with the record's span, it stands for
+     * this journal's whole history up to there.
+     */
+    public long stampOf(Span record) {
+        return Manifest.Segment.stampOf(record, outline.segments());
+    }
+
     /** Hands over the records in a span that are still kept, in batches, and returns false as soon as the handler does. */
     public boolean read(Span span, Predicate<List<Logged>> handler) {
         for (Manifest.Segment segment : outline.segments()) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 
 /**
  * The ledgers that make up a {@link Journal}.
@@ -21,9 +22,28 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
      * One stretch of the journal.
      *
      * @param entries how many of the ledger's entries count, or {@link #OPEN} if all do
+     * @param stamp drawn at random by the segment's one writer, who had seen the whole journal before it. So two journals that
+     *     have a record at the same position under the same stamp are alike up to that record. Ledger ids would not do, since
+     *     another cluster counts them alike, and so does one whose disks were put back to a snapshot.
      */
-    record Segment(int number, long ledgerId, int entries) {
+    record Segment(int number, long ledgerId, int entries, long stamp) {
         static final int OPEN = -1;
+
+        /** That of a segment from an earlier release, until its journal is opened. */
+        static final long NO_STAMP = 0;
+
+        /** Returns the stamp of the segment that has a record. Most that are asked about are in the last. */
+        static long stampOf(Span record, List<Segment> segments) {
+            return segments.reversed().stream()
+                    .filter(segment -> segment.number == Span.segmentOf(record.start()))
+                    .findFirst()
+                    .orElseThrow()
+                    .stamp;
+        }
+
+        Segment endedAfter(int count) {
+            return new Segment(number, ledgerId, count, stamp);
+        }
 
         /** The segment must have its number of entries. */
         Span span() {
@@ -33,12 +53,17 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
 
     record Attached(Attachment attachment, long ledgerId, int entries) {}
 
-    Manifest openedIn(long newEpoch) {
-        return new Manifest(newEpoch, segments, attachments, garbage);
+    Manifest openedIn(long newEpoch, RandomGenerator random) {
+        List<Segment> stamped = segments.stream()
+                .map(old -> old.stamp == Segment.NO_STAMP
+                        ? new Segment(old.number, old.ledgerId, old.entries, random.nextLong())
+                        : old)
+                .toList();
+        return new Manifest(newEpoch, stamped, attachments, garbage);
     }
 
     /** Ends the last segment, if there is one, after that many entries, and starts another. */
-    Manifest rolledTo(long ledgerId, int lastSegmentEntries) {
+    Manifest rolledTo(long ledgerId, long stamp, int lastSegmentEntries) {
         List<Segment> rolled = new ArrayList<>(segments);
         List<Long> unused = new ArrayList<>(garbage);
         int number = 0;
@@ -46,12 +71,12 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
             Segment last = rolled.removeLast();
             number = last.number() + 1;
             if (lastSegmentEntries > 0) {
-                rolled.add(new Segment(last.number(), last.ledgerId(), lastSegmentEntries));
+                rolled.add(last.endedAfter(lastSegmentEntries));
             } else {
                 unused.add(last.ledgerId());
             }
         }
-        rolled.add(new Segment(number, ledgerId, Segment.OPEN));
+        rolled.add(new Segment(number, ledgerId, Segment.OPEN, stamp));
         return new Manifest(epoch, rolled, attachments, unused);
     }
 

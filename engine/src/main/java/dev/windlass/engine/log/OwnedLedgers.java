@@ -42,7 +42,8 @@ final class OwnedLedgers {
 
     /** Ends the journal's last segment after that many entries, and returns the ledger of the next. */
     Ledgers.Writer createSegment(int lastSegmentEntries) {
-        return create((current, ledgerId) -> current.rolledTo(ledgerId, lastSegmentEntries));
+        return create((current, ledgerId) ->
+                current.rolledTo(ledgerId, fibers.random().nextLong(), lastSegmentEntries));
     }
 
     /** Returns a ledger that is garbage, but is spared until {@link #finishDraft}. */

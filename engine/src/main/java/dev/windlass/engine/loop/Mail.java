@@ -34,7 +34,7 @@ public final class Mail implements AutoCloseable {
             freeBytes -= bytes;
             contents = () -> messages;
         } else {
-            long ticket = shelf.put(messages);
+            Shelf.Ticket ticket = shelf.put(messages);
             contents = () -> unshelve(ticket);
         }
         parcels.computeIfAbsent(new Address(partition, Mailbox.boxOf(channel)), _ -> new ArrayList<>())
@@ -63,7 +63,7 @@ public final class Mail implements AutoCloseable {
         shelf.close();
     }
 
-    private synchronized Rows unshelve(long ticket) {
+    private synchronized Rows unshelve(Shelf.Ticket ticket) {
         return shelf.get(ticket);
     }
 

@@ -2,13 +2,21 @@ package dev.windlass.engine.loop;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.platform.Scratch;
+import dev.windlass.engine.wire.Checksummed;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps batches of rows in scratch space instead of the heap. One thread at a time uses a shelf. */
+/**
+ * Keeps batches of rows in scratch space instead of the heap. One thread at a time uses a shelf.
+ *
+ * <p>The system may write scratch space to the disk and fetch it back at any moment. So a batch is copied out before it is checked,
+ * and is decoded from that copy.
+ */
 final class Shelf implements AutoCloseable {
     private static final int FIRST_CHUNK_BYTES = 64 << 10;
     private static final int MAX_CHUNK_DOUBLINGS = 6;
@@ -19,13 +27,16 @@ final class Shelf implements AutoCloseable {
     private int currentChunk;
     private int usedBytes;
 
+    record Ticket(int chunk, int offset, int bytes, int checksum) {}
+
     Shelf(Scratch scratch) {
         this.scratch = scratch;
     }
 
     /** Stores a copy of the rows, and returns a ticket for them. */
-    long put(Rows rows) {
-        int bytes = Math.toIntExact((rows.packedBytes() + Long.BYTES - 1) & -Long.BYTES);
+    Ticket put(Rows rows) {
+        int packedBytes = Math.toIntExact(rows.packedBytes());
+        int bytes = (packedBytes + Long.BYTES - 1) & -Long.BYTES;
         while (currentChunk < chunks.size() && chunks.get(currentChunk).capacity() - usedBytes < bytes) {
             currentChunk++;
             usedBytes = 0;
@@ -38,14 +49,21 @@ final class Shelf implements AutoCloseable {
             chunks.add(
                     region.allocate(Math.max(bytes, chunkBytes)).asByteBuffer().order(ByteOrder.nativeOrder()));
         }
-        long ticket = (long) currentChunk << Integer.SIZE | usedBytes;
-        rows.writePackedTo(bufferAt(ticket));
+        ByteBuffer chunk = chunks.get(currentChunk);
+        rows.writePackedTo(chunk.position(usedBytes));
+        Ticket ticket = new Ticket(
+                currentChunk, usedBytes, packedBytes, Checksummed.checksum(copyOf(chunk, usedBytes, packedBytes)));
         usedBytes += bytes;
         return ticket;
     }
 
-    Rows get(long ticket) {
-        return Rows.readFrom(bufferAt(ticket));
+    /** Throws {@link UncheckedIOException} if the disk has changed the rows. */
+    Rows get(Ticket ticket) {
+        byte[] packed = copyOf(chunks.get(ticket.chunk()), ticket.offset(), ticket.bytes());
+        if (Checksummed.checksum(packed) != ticket.checksum()) {
+            throw new UncheckedIOException(new IOException("The disk has damaged messages in scratch space"));
+        }
+        return Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.nativeOrder()));
     }
 
     @Override
@@ -57,7 +75,9 @@ final class Shelf implements AutoCloseable {
         }
     }
 
-    private ByteBuffer bufferAt(long ticket) {
-        return chunks.get((int) (ticket >>> Integer.SIZE)).position((int) ticket);
+    private static byte[] copyOf(ByteBuffer chunk, int offset, int length) {
+        byte[] bytes = new byte[length];
+        chunk.get(offset, bytes);
+        return bytes;
     }
 }

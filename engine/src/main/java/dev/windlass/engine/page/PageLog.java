@@ -7,30 +7,30 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Folder;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bytes that are added at one end, dropped at the other, and seldom read. One thread at a time uses it.
  *
- * <p>A full page does not change, so it can be {@linkplain #spill spilled} to a file once and for all. An image then needs
- * only its checksum, which is compared before the page is read. So reopening a log reads none of it, however long it is.
+ * <p>A full page does not change, so it can be {@linkplain #spillBefore spilled} to a file once and for all. An image then needs
+ * only its checksum, so reopening a log reads none of it, however long it is. Spilled bytes are copied into memory, checked
+ * there, and used only from that copy.
  */
 public final class PageLog implements AutoCloseable {
     private final PagePool pool;
     private final PageFiles files;
-    private final Runnable onDamage;
+    private final BlockCache cache;
+    private final Consumer<String> onDamage;
     private final int pageBytes;
     private final int pageShift;
 
     /** Those before {@link #firstInMemory} are spilled. */
     private final List<Page> pages = new ArrayList<>();
-
-    /** The spilled pages that have been checked since {@link #forgetChecks}. */
-    private final Deque<Long> checked = new ArrayDeque<>();
 
     private long firstPage;
     private long firstInMemory;
@@ -39,7 +39,7 @@ public final class PageLog implements AutoCloseable {
     /** What an image says of a log, beside the page in which it ends. {@code checksums} is of the pages before that. */
     public record Outline(long end, int[] checksums) {}
 
-    /** A page that is spilled has no memory until it has been checked. */
+    /** A page that is spilled has a checksum instead of memory. */
     private static final class Page {
         @Nullable
         MemorySegment memory;
@@ -47,12 +47,13 @@ public final class PageLog implements AutoCloseable {
         int checksum;
     }
 
-    /** {@code onDamage} is told before a read of a damaged page throws, since a job's code may be what catches that. */
-    public PageLog(PagePool pool, Folder folder, String name, Runnable onDamage) {
+    /** {@code onDamage} is told what is wrong before a read of a damaged page throws, since a job's code may be what catches that. */
+    public PageLog(PagePool pool, Folder folder, String name, Consumer<String> onDamage) {
         this.pool = pool;
         this.pageBytes = pool.pageBytes();
         this.pageShift = Integer.numberOfTrailingZeros(pageBytes);
         this.files = new PageFiles(folder, name, pageBytes);
+        this.cache = new BlockCache(pool, files.blockBytes(), this::readSpilled);
         this.onDamage = onDamage;
     }
 
@@ -89,15 +90,16 @@ public final class PageLog implements AutoCloseable {
 
     public long getLong(long index) {
         long offset = index * Long.BYTES;
-        return pageAt(offset).get(JAVA_LONG_UNALIGNED, offsetInPage(offset));
+        return isSpilled(offset)
+                ? cache.getLong(offset)
+                : pageAt(offset).get(JAVA_LONG_UNALIGNED, offsetInPage(offset));
     }
 
     public byte[] getBytes(long offset, int length) {
         byte[] bytes = new byte[length];
         for (int done = 0; done < length; ) {
-            int start = offsetInPage(offset + done);
-            int part = Math.min(length - done, pageBytes - start);
-            MemorySegment.copy(pageAt(offset + done), JAVA_BYTE, start, bytes, done, part);
+            int part = Math.min(length - done, pageBytes - offsetInPage(offset + done));
+            copy(offset + done, MemorySegment.ofArray(bytes).asSlice(done, part));
             done += part;
         }
         return bytes;
@@ -107,10 +109,11 @@ public final class PageLog implements AutoCloseable {
     public void truncate(long newEnd) {
         long last = newEnd >>> pageShift;
         if (last < firstInMemory) {
-            MemorySegment spilled = pageAt(newEnd);
+            MemorySegment kept = MemorySegment.ofArray(getBytes(last << pageShift, offsetInPage(newEnd)));
             dropPages(last + 1, endPage());
-            page(last).memory = pool.take().copyFrom(spilled);
+            page(last).memory = pool.take().copyFrom(kept);
             firstInMemory = last;
+            cache.clear();
         } else {
             dropPages(Math.min(last + 1, endPage()), endPage());
         }
@@ -128,43 +131,47 @@ public final class PageLog implements AutoCloseable {
         }
     }
 
+    /** Like {@link #spillBefore}, for any full page. */
+    public boolean spill() {
+        return spillBefore(end);
+    }
+
     /**
-     * Moves the oldest full page that is in memory to a file, and tells whether there was one.
+     * Moves the oldest page that is in memory to a file if it ends by an offset, and tells whether it does.
      *
      * @throws UncheckedIOException if the disk refuses it, which does no harm
      */
-    public boolean spill() {
-        if (firstInMemory >= end >>> pageShift) {
+    public boolean spillBefore(long offset) {
+        if (firstInMemory >= offset >>> pageShift) {
             return false;
         }
         MemorySegment memory = pageAt(firstInMemory << pageShift);
-        files.write(firstInMemory, memory);
+        int checksum = files.write(firstInMemory, memory);
         Page page = page(firstInMemory++);
-        page.checksum = Checksums.of(memory);
+        page.checksum = checksum;
         page.memory = null;
         pool.give(memory);
         return true;
     }
 
-    /** Has each spilled page checked again when it is next read, since the system may by then fetch it from the disk anew. */
-    public void forgetChecks() {
-        while (!checked.isEmpty()) {
-            long number = checked.remove();
-            if (firstPage <= number && number < firstInMemory) {
-                page(number).memory = null;
-            }
+    /** Reads the first spilled page at or after an offset, only to check it. Returns where that ends, if there is one. */
+    public OptionalLong checkSpilledPage(long offset) {
+        long start = Math.max(offset >>> pageShift, firstPage) << pageShift;
+        if (!isSpilled(start)) {
+            return OptionalLong.empty();
         }
+        var _ = getBytes(start, pageBytes);
+        return OptionalLong.of(start + pageBytes);
     }
 
     /** Describes the log up to an offset for an image, and adds the page in which that is. It spills all before. */
     public Outline save(long upTo, ImageFile.Draft image) {
         long last = upTo >>> pageShift;
         while (firstInMemory < last) {
-            spill();
+            spillBefore(upTo);
         }
         image.syncFirst(files.openNames());
-        image.addSection(
-                offsetInPage(upTo), (_, target) -> MemorySegment.copy(pageAt(upTo), 0, target, 0, target.byteSize()));
+        image.addSection(offsetInPage(upTo), (_, target) -> copy(last << pageShift, target));
         return new Outline(
                 upTo,
                 pages.subList(0, (int) (last - firstPage)).stream()
@@ -190,33 +197,37 @@ public final class PageLog implements AutoCloseable {
     @Override
     public void close() {
         dropPages(firstPage, endPage());
+        cache.clear();
         files.close();
     }
 
-    private MemorySegment pageAt(long offset) {
-        Page page = page(offset >>> pageShift);
-        if (page.memory == null) {
-            page.memory = mapChecked(offset >>> pageShift, page.checksum);
-        }
-        return page.memory;
+    private boolean isSpilled(long offset) {
+        return offset >>> pageShift < firstInMemory;
     }
 
-    private MemorySegment mapChecked(long number, int checksum) {
-        String problem = "has the wrong checksum";
-        MemorySegment buffer = pool.take();
-        try {
-            files.read(number, buffer);
-            if (Checksums.of(buffer) == checksum) {
-                checked.add(number);
-                return files.map(number);
-            }
-        } catch (UncheckedIOException e) {
-            problem = "cannot be read: " + e.getMessage();
-        } finally {
-            pool.give(buffer);
+    /** The page must not be spilled. */
+    private MemorySegment pageAt(long offset) {
+        return Objects.requireNonNull(page(offset >>> pageShift).memory);
+    }
+
+    /** Fills {@code target} with bytes that lie within one page. */
+    private void copy(long offset, MemorySegment target) {
+        if (isSpilled(offset)) {
+            readSpilled(offset, target);
+        } else {
+            MemorySegment.copy(pageAt(offset), offsetInPage(offset), target, 0, target.byteSize());
         }
-        onDamage.run();
-        throw EngineException.unavailable("A page in a local file " + problem);
+    }
+
+    private void readSpilled(long offset, MemorySegment target) {
+        long number = offset >>> pageShift;
+        try {
+            files.read(number, page(number).checksum, offsetInPage(offset), target);
+        } catch (DamagedCopy | UncheckedIOException e) {
+            String problem = String.valueOf(e.getMessage());
+            onDamage.accept(problem);
+            throw EngineException.unavailable(problem);
+        }
     }
 
     private MemorySegment pageToWrite(long offset) {

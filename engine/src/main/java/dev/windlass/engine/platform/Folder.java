@@ -6,8 +6,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 
 /**
- * Files on this node's own disk that may outlive its process. They are only a cache: at a start any of them may be
- * missing, old, cut short or damaged, so whoever reads one checks it.
+ * Files on this node's own disk that may outlive its process. They are only a cache: at any time one may be missing, old,
+ * foreign, cut short or damaged, so whoever reads one checks the bytes that it has read.
  *
  * <p>Every method may block on the disk, and throws {@link UncheckedIOException} if that is full or fails.
  */
@@ -53,9 +53,6 @@ public interface Folder {
         void read(long position, MemorySegment target);
 
         void write(long position, MemorySegment source);
-
-        /** Returns the file's first bytes for reading, later writes included. It is valid until the file is closed. */
-        MemorySegment map(long bytes);
 
         /** Makes what has been written survive a power cut. */
         void sync();

@@ -4,6 +4,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.wire.Message;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ public record Report(
                 || loop.ready != earlier.loop.ready
                 || loop.finishedBatch() > earlier.loop.finishedBatch()
                 || !Objects.equals(loop.failure, earlier.loop.failure)
+                || !Arrays.equals(loop.damaged, earlier.loop.damaged)
                 || !trouble.equals(earlier.trouble);
     }
 
@@ -103,6 +105,7 @@ public record Report(
      * @param activity what it is doing, in words
      * @param waiting whether it has been waiting for other nodes for a while
      * @param failure why the attempt has ended, if it has
+     * @param damaged its partitions that have met a damaged local file, and need to be restored again
      * @param finished the last batch whose changes are durable, until it is published
      */
     public record Looping(
@@ -110,7 +113,17 @@ public record Report(
             String activity,
             boolean waiting,
             @Nullable Failure failure,
+            int[] damaged,
             @Nullable Finished finished) {
+        public Looping(
+                boolean ready,
+                String activity,
+                boolean waiting,
+                @Nullable Failure failure,
+                @Nullable Finished finished) {
+            this(ready, activity, waiting, failure, new int[0], finished);
+        }
+
         public long finishedBatch() {
             return finished == null ? 0 : finished.batch();
         }

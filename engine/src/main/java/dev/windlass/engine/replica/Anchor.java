@@ -2,13 +2,9 @@ package dev.windlass.engine.replica;
 
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.JournalView;
-import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
-import dev.windlass.engine.wire.Checksummed;
-import java.util.ArrayList;
-import java.util.List;
 
-/** How far into its journal a copy reaches. */
+/** How far into which history of its journal a copy reaches. */
 sealed interface Anchor {
     long NO_CHECKPOINT = Long.MIN_VALUE;
 
@@ -18,11 +14,8 @@ sealed interface Anchor {
     /** Returns where the records start that the copy lacks. */
     long position();
 
-    /** Tells whether the journal still has all that the copy lacks. */
+    /** Tells whether the copy comes from this very journal, and that still has all that the copy lacks. It reads nothing. */
     boolean isIn(JournalView journal);
-
-    /** Like {@link #isIn}, for a copy that may come from another history of the journal. It may read a record. */
-    boolean matches(JournalView journal);
 
     static long checkpointOf(JournalView journal) {
         return journal.attachments().stream()
@@ -32,11 +25,7 @@ sealed interface Anchor {
                 .orElse(NO_CHECKPOINT);
     }
 
-    static Anchor after(Logged record) {
-        return new After(record.span(), Checksummed.checksum(record.bytes()));
-    }
-
-    /** The copy holds the checkpoint of that window, and no record. */
+    /** The copy holds the checkpoint of that window, and no record. Any journal may have such a one, so no image ends here. */
     record Start(long checkpoint) implements Anchor {
         @Override
         public long position() {
@@ -47,15 +36,10 @@ sealed interface Anchor {
         public boolean isIn(JournalView journal) {
             return checkpoint == checkpointOf(journal);
         }
-
-        @Override
-        public boolean matches(JournalView journal) {
-            return isIn(journal);
-        }
     }
 
-    /** The copy holds everything up to a record. */
-    record After(Span span, int checksum) implements Anchor {
+    /** The copy holds everything up to the record with that span and {@linkplain JournalView#stampOf stamp}. */
+    record After(Span span, long stamp) implements Anchor {
         @Override
         public long position() {
             return span.end();
@@ -63,16 +47,7 @@ sealed interface Anchor {
 
         @Override
         public boolean isIn(JournalView journal) {
-            return journal.holds(span);
-        }
-
-        @Override
-        public boolean matches(JournalView journal) {
-            List<Logged> found = new ArrayList<>();
-            return isIn(journal)
-                    && journal.read(span, found::addAll)
-                    && found.size() == 1
-                    && equals(after(found.getFirst()));
+            return journal.holds(span) && journal.stampOf(span) == stamp;
         }
     }
 }

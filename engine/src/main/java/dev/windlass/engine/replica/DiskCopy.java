@@ -2,7 +2,6 @@ package dev.windlass.engine.replica;
 
 import static dev.windlass.engine.platform.Disk.IMAGE;
 
-import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.page.DamagedCopy;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PagePool;
@@ -22,7 +21,7 @@ import java.util.function.Consumer;
  */
 final class DiskCopy {
     private static final StoredFormat<Description> DESCRIPTION =
-            new StoredFormat<>("image", Description.class, "ImageDescription");
+            new StoredFormat<>("image", Description.class, "ImageDescription", 11);
     private static final String DRAFT = "image.draft";
 
     /** The tail that makes a new image worth writing, as a share of the last. Replaying it takes a few times as long as reading that. */
@@ -32,18 +31,20 @@ final class DiskCopy {
     static final double GROWTH_IN_A_TAIL = 1.25 / IMAGE_BYTES_PER_TAIL_BYTE;
 
     private final Folder folder;
+    private final Identity identity;
     private final PagePool pool;
     private final long minTailBytes;
     private final Tail tail;
     private volatile long imageBytes;
 
-    private record Description(StateImage.Outline state, MemoryCopy.Standing journal) {}
+    private record Description(Identity identity, StateImage.Outline state, MemoryCopy.Standing journal) {}
 
-    DiskCopy(Folder folder, PagePool pool, long minTailBytes) {
+    DiskCopy(Folder folder, Identity identity, PagePool pool, long minTailBytes) {
+        this.identity = identity;
         this.folder = folder;
         this.pool = pool;
         this.minTailBytes = minTailBytes;
-        this.tail = new Tail(folder, minTailBytes);
+        this.tail = new Tail(folder, identity, minTailBytes);
     }
 
     Anchor end() {
@@ -74,7 +75,7 @@ final class DiskCopy {
     }
 
     /** Fills an empty copy with all that is on the disk. */
-    void loadInto(MemoryCopy copy, Consumer<Logged> replay) {
+    void loadInto(MemoryCopy copy, Consumer<ChainedRecord> replay) {
         read(
                 (description, pages) -> {
                     copy.state().load(description.state(), pages);
@@ -84,7 +85,8 @@ final class DiskCopy {
                 replay);
     }
 
-    void append(Logged record) {
+    /** Adds a record if it is the one that follows {@link #end}. */
+    void append(ChainedRecord record) {
         tail.append(record);
     }
 
@@ -95,7 +97,7 @@ final class DiskCopy {
 
     /** Makes a draft, whose pages have all been written, the image. */
     void finishDraft(Folder.File draft, StateImage image, MemoryCopy.Standing standing) {
-        image.pages().finish(folder, draft, DESCRIPTION.encode(new Description(image.outline(), standing)));
+        image.pages().finish(folder, draft, DESCRIPTION.encode(new Description(identity, image.outline(), standing)));
         folder.rename(DRAFT, IMAGE);
         imageBytes = draft.size();
         tail.restartAt(standing.anchor());
@@ -105,30 +107,32 @@ final class DiskCopy {
         folder.delete(DRAFT);
     }
 
-    /** Deletes the image and the tail, and leaves the spilled pages, which a copy in memory may be using. */
+    /**
+     * Deletes the image and the tail, and leaves the spilled pages, which a copy in memory may be using. This copy is empty
+     * afterwards even if the disk refuses. What is left there is checked like any other file, if it is ever read again.
+     */
     void deleteImage() {
-        folder.delete(IMAGE);
         imageBytes = 0;
         tail.delete();
-    }
-
-    /** Deletes every file, which no copy in memory may still be using. */
-    void delete() {
         folder.delete(IMAGE);
-        folder.names().forEach(folder::delete);
-        survey();
     }
 
-    private void read(BiConsumer<Description, ImageFile.Reader> imageHandler, Consumer<Logged> recordHandler) {
+    /** Like {@link #deleteImage}, for every file. No copy in memory may still be using one. */
+    void delete() {
+        deleteImage();
+        folder.names().forEach(folder::delete);
+    }
+
+    private void read(BiConsumer<Description, ImageFile.Reader> imageHandler, Consumer<ChainedRecord> recordHandler) {
         Anchor start = Anchor.EMPTY;
         imageBytes = 0;
         if (folder.names().contains(IMAGE)) {
             try (Folder.File file = folder.open(IMAGE)) {
                 ImageFile.Reader pages = ImageFile.Reader.open(file, pool)
                         .filter(reader -> DESCRIPTION.isCurrent(reader.description()))
-                        .orElseThrow(
-                                () -> new DamagedCopy("The local image is cut short, damaged or of another format"));
+                        .orElseThrow(() -> new DamagedCopy("Its image is cut short, damaged or of another format"));
                 Description description = DESCRIPTION.decode(pages.description());
+                identity.require(description.identity());
                 imageHandler.accept(description, pages);
                 start = description.journal().anchor();
                 imageBytes = file.size();

@@ -1,7 +1,7 @@
 package dev.windlass.engine.replica;
 
 import dev.windlass.engine.log.Extents;
-import dev.windlass.engine.log.Logged;
+import dev.windlass.engine.log.Span;
 import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
@@ -33,10 +33,16 @@ public final class MemoryCopy {
 
     private Anchor end = Anchor.EMPTY;
 
-    /** No record up to here is about a later window than {@link #published}. */
+    /** No record up to here is about a later window than {@link #published}, or is a dropped one that nothing overrides. */
     private Anchor settled = Anchor.EMPTY;
 
     private long settledBytes;
+
+    /** What the record at {@link #end} leads to, and the first window that it is about, unless it came in an image. */
+    private Version lastVersion = Version.EMPTY;
+
+    private long lastRecordFrom = CarriedState.NO_WINDOW;
+
     private long checkpoint = Anchor.NO_CHECKPOINT;
 
     /** About how large a checkpoint would be now, and how large the last one is. */
@@ -52,7 +58,7 @@ public final class MemoryCopy {
      */
     private @Nullable StateRecord held;
 
-    private record Unsettled(long lastWindow, Anchor anchor, long bytes) {}
+    private record Unsettled(Version version, Anchor anchor, long bytes) {}
 
     /** What an image says of the journal. */
     record Standing(
@@ -90,11 +96,18 @@ public final class MemoryCopy {
         return settled instanceof Anchor.After after ? after.span().start() : 0;
     }
 
-    /** Notes a record whose changes are in the state already. */
-    public void note(Logged logged, long lastWindow) {
-        end = Anchor.after(logged);
-        extents.add(new Extents.Extent(lastWindow, logged.span(), logged.bytes().length));
-        unsettled.add(new Unsettled(lastWindow, end, logged.bytes().length));
+    /** Notes a record of the journal whose changes are in the state already, or are held. */
+    public void note(StateRecord record, Span span, long stamp, int bytes) {
+        end = new Anchor.After(span, stamp);
+        lastVersion = record.version();
+        lastRecordFrom = record.firstWindow();
+        extents.add(new Extents.Extent(record.lastWindow(), span, bytes));
+        unsettled.add(new Unsettled(lastVersion, end, bytes));
+    }
+
+    /** Tells whether the journal's last record leads beyond a version. */
+    public boolean endsAfter(Version version) {
+        return lastVersion.isAfter(version);
     }
 
     /** Notes the journal's present checkpoint, which has made up for all that had expired if it is a new one. */
@@ -116,28 +129,59 @@ public final class MemoryCopy {
                 && extents.isWorthCompacting(2 * contentBytes - checkpointBytes, segmentBytes);
     }
 
-    /** Notes that a window is published. The state must hold all of its changes. */
-    public void notePublished(long window) {
-        published = Math.max(published, window);
-        while (!unsettled.isEmpty() && unsettled.element().lastWindow() <= published) {
+    /**
+     * Notes that a window is published. The state must hold exactly what was committed of it.
+     *
+     * <p>A dropped record at the journal's end stays out of images, so that every owner finds it and overrides it.
+     */
+    void notePublished(Committed committed) {
+        published = Math.max(published, committed.published());
+        while (!unsettled.isEmpty()
+                && unsettled.element().version().window() <= published
+                && (unsettled.size() > 1 || !endsAfter(committed.lastPass()))) {
             Unsettled record = unsettled.remove();
             settled = record.anchor();
             settledBytes += record.bytes();
         }
     }
 
-    /** Makes the state that of a version, at the journal's end. Tells whether the journal ends with anything later. */
-    public boolean endAt(Version version) {
-        applyHeldThrough(version);
-        boolean dropped = held != null;
-        held = null;
-        return rollBackTo(version.orLater(Version.endOf(baseline))) || dropped;
+    /** Makes the state that of a version, at the journal's end. Whatever the journal has after that version is dropped. */
+    public void endAt(Version version) {
+        if (held != null) {
+            for (WindowChanges changes : held.windows()) {
+                if (changes.window() > baseline && !held.versionAfter(changes).isAfter(version)) {
+                    state.apply(changes, held.pass());
+                }
+            }
+            held = null;
+        }
+        rollBackTo(version);
     }
 
-    /** Undoes all passes after a version, and tells whether there were any. */
-    public boolean rollBackTo(Version version) {
-        boolean tookInput = marks.dropAfter(version);
-        return state.rollBackTo(version) || tookInput;
+    /** Undoes all passes after a version. */
+    public void rollBackTo(Version version) {
+        Version reachable = version.orLater(Version.endOf(baseline));
+        marks.dropAfter(reachable);
+        state.rollBackTo(reachable);
+    }
+
+    /**
+     * Gives the published windows exactly the passes that their commits hold, at the journal's end. A last record about later
+     * windows has seen to that itself, by the version that it builds on, and stays held.
+     */
+    void applyCommitted(Committed committed) {
+        if (lastRecordFrom <= committed.published()) {
+            endAt(committed.lastPass());
+        }
+    }
+
+    /** Returns the last window that no further pass is likely to change. */
+    long finishedThrough() {
+        return Math.max(published, lastRecordFrom - 1);
+    }
+
+    boolean isDamaged() {
+        return state.damage().isDone();
     }
 
     void measure() {
@@ -186,33 +230,16 @@ public final class MemoryCopy {
     }
 
     /** Takes in the journal's next record. */
-    void replay(Logged logged) {
-        StateRecord record = StateRecord.FORMAT.decode(logged.bytes());
+    void replay(ChainedRecord next) {
+        if (!next.follows(end)) {
+            throw new IllegalStateException(
+                    "A copy that ends at " + end + " cannot take the record after " + next.previous());
+        }
+        StateRecord record = StateRecord.FORMAT.decode(next.bytes());
         endAt(record.after());
-        held = record.windows().isEmpty() ? null : record;
+        held = record;
         marks.add(record);
-        note(logged, record.lastWindow());
-    }
-
-    /** Applies as much of the last record as leads up to a version that is committed. */
-    void applyHeldThrough(Version version) {
-        StateRecord record = held;
-        if (record == null) {
-            return;
-        }
-        List<WindowChanges> windows = record.windows();
-        int count = 0;
-        for (;
-                count < windows.size()
-                        && !record.versionAfter(windows.get(count)).isAfter(version);
-                count++) {
-            if (windows.get(count).window() > baseline) {
-                state.apply(windows.get(count), record.pass());
-            }
-        }
-        held = count == windows.size()
-                ? null
-                : new StateRecord(record.after(), record.pass(), windows.subList(count, windows.size()), null);
+        note(record, next.anchor().span(), next.anchor().stamp(), next.bytes().length);
     }
 
     private void startFrom(long window, long floor, Anchor anchor) {

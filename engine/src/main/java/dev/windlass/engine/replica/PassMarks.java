@@ -28,11 +28,7 @@ public final class PassMarks {
                 .orElse(InputMark.startOf(version.window()));
     }
 
-    /** Forgets the passes after a version, and tells whether there were any. */
-    synchronized boolean dropAfter(Version version) {
-        Map<Version, InputMark> later = byVersion.tailMap(version, false);
-        boolean any = !later.isEmpty();
-        later.clear();
-        return any;
+    synchronized void dropAfter(Version version) {
+        byVersion.tailMap(version, false).clear();
     }
 }

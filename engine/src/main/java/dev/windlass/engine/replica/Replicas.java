@@ -1,6 +1,5 @@
 package dev.windlass.engine.replica;
 
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.page.PagePool;
@@ -18,12 +17,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** All of this node's replicas, and the standbys among them. */
 public final class Replicas {
-    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     private static final long RESERVE_MILLIS = 1_000;
 
     /** A node keeps this share of its pages spare, so that a window's growth never waits for the system. */
@@ -31,6 +27,7 @@ public final class Replicas {
 
     private final NodeContext node;
     private final Upkeep upkeep;
+    private final Scrubber scrubber;
     private final Map<Integer, Replica> replicas = new TreeMap<>();
     private final Map<Integer, Standby> standbys = new TreeMap<>();
     private final Set<Integer> owned = new TreeSet<>();
@@ -40,7 +37,12 @@ public final class Replicas {
 
     public Replicas(NodeContext node) {
         this.node = node;
-        this.upkeep = new Upkeep(node, () -> owned.stream().map(this::replicaOf).anyMatch(Replica::isRestoring));
+        this.upkeep = new Upkeep(node, () -> owned.stream().map(this::replicaOf).anyMatch(Replicas::isRestoring));
+        this.scrubber = new Scrubber(
+                node,
+                () -> replicas.values().stream()
+                        .flatMap(replica -> replica.memory().stream())
+                        .toList());
         node.platform().disk().partitionsAtStart().stream()
                 .filter(partition -> partition < node.settings().partitions())
                 .forEach(held::add);
@@ -56,7 +58,6 @@ public final class Replicas {
         stopStandby(partition);
         owned.add(partition);
         held.add(partition);
-        replicaOf(partition).expectRestore();
         return replicaOf(partition);
     }
 
@@ -82,7 +83,7 @@ public final class Replicas {
     public List<Footprint> footprints() {
         return owned.stream()
                 .map(this::replicaOf)
-                .filter(replica -> !replica.isRestoring())
+                .filter(replica -> !isRestoring(replica))
                 .map(Replica::footprint)
                 .toList();
     }
@@ -91,11 +92,11 @@ public final class Replicas {
     public long cacheBytes() {
         return owned.stream()
                         .map(this::replicaOf)
-                        .mapToLong(Replica::imageAndTailBytes)
+                        .mapToLong(replica -> replica.space().imageAndTailBytes())
                         .sum()
                 + standbys.keySet().stream()
                         .map(this::replicaOf)
-                        .mapToLong(Replica::standbyBytes)
+                        .mapToLong(replica -> replica.space().standbyBytes())
                         .sum();
     }
 
@@ -142,7 +143,7 @@ public final class Replicas {
     public Optional<QueryQueue> queriesOf(int partition, long window) {
         return Optional.ofNullable(replicas.get(partition))
                 .flatMap(Replica::memory)
-                .filter(copy -> window <= copy.published())
+                .filter(copy -> window <= copy.published() && !copy.isDamaged())
                 .map(MemoryCopy::queries);
     }
 
@@ -155,12 +156,18 @@ public final class Replicas {
         return node.platform().pages().usedBytes()
                 + owned.stream()
                         .map(this::replicaOf)
-                        .filter(Replica::isRestoring)
+                        .filter(Replicas::isRestoring)
                         .mapToLong(replica -> Math.max(
                                 0,
-                                (replica.memoryBytes() > 0 ? replica.memoryBytes() : largest)
+                                (replica.space().memoryBytes() > 0
+                                                ? replica.space().memoryBytes()
+                                                : largest)
                                         - replica.footprint().pageBytes()))
                         .sum();
+    }
+
+    private static boolean isRestoring(Replica owned) {
+        return owned.state() != ReplicaState.OWNED;
     }
 
     private void stopStandby(int partition) {
@@ -168,7 +175,7 @@ public final class Replicas {
     }
 
     private Replica replicaOf(int partition) {
-        return replicas.computeIfAbsent(partition, _ -> new Replica(node, partition));
+        return replicas.computeIfAbsent(partition, _ -> new Replica(node, partition, scrubber::noteDamage));
     }
 
     private Set<Integer> notOwned(int[] partitions) {
@@ -183,12 +190,8 @@ public final class Replicas {
         Replica replica = replicaOf(partition);
         node.fibers()
                 .spawn(() -> replica.use(() -> {
-                    try {
-                        if (!owned.contains(partition) && !standbys.containsKey(partition)) {
-                            action.accept(replica);
-                        }
-                    } catch (EngineException e) {
-                        LOG.warn("{}", e.getMessage());
+                    if (!owned.contains(partition) && !standbys.containsKey(partition)) {
+                        action.accept(replica);
                     }
                 }));
     }
@@ -203,7 +206,7 @@ public final class Replicas {
                     .filter(partition -> replicaOf(partition).memory().isEmpty())
                     .forEach(partition -> bytesByOwner.merge(
                             node.view().plan().owners()[partition],
-                            replicaOf(partition).memoryBytes(),
+                            replicaOf(partition).space().memoryBytes(),
                             Long::sum));
             long spare = pages.usedBytes() / USED_BYTES_PER_SPARE_BYTE
                     + bytesByOwner.values().stream().reduce(0L, Math::max);

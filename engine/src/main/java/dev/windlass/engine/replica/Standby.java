@@ -64,7 +64,7 @@ final class Standby {
     }
 
     Copy.Warmth warmth() {
-        if (!caughtUp) {
+        if (!caughtUp || replica.isDamaged()) {
             return Copy.Warmth.CATCHING_UP;
         }
         return replica.memory().isPresent() ? Copy.Warmth.IN_MEMORY : Copy.Warmth.ON_DISK;
@@ -90,14 +90,14 @@ final class Standby {
         while (true) {
             boolean wasTakingOver = takingOver;
             try {
-                if (!takingOver && replica.standbyBytes() > 0 && !room.keepsStandbys()) {
+                if (!takingOver && replica.space().standbyBytes() > 0 && !room.keepsStandbys()) {
                     caughtUp = false;
                     replica.use(replica::delete);
                 }
                 int owner = node.view().plan().owners()[partition];
                 Follow.End end = node.rpc().call(owner, new Follow(partition), Router.RESEND_MILLIS, () -> true);
-                replica.noteOwners(end.footprint());
-                replica.use(() -> follow(new JournalView(node.storage(), end.journal()), end.published()));
+                replica.space().noteOwners(end.footprint());
+                replica.use(() -> follow(new JournalView(node.storage(), end.journal()), end.committed()));
             } catch (EngineException e) {
                 LOG.debug("The standby of partition {} will try again: {}", partition, e.getMessage());
             }
@@ -105,27 +105,31 @@ final class Standby {
         }
     }
 
-    private void follow(JournalView journal, long published) {
+    private void follow(JournalView journal, Committed committed) {
+        if (replica.isDamaged()) {
+            caughtUp = false;
+            replica.delete();
+        }
         if (replica.memory().isPresent()) {
-            replica.followInMemory(journal, published);
+            replica.followInMemory(journal, committed);
             caughtUp = true;
         } else if (!takingOver) {
             caughtUp = replica.followOnDisk(journal);
         }
         if (takingOver && replica.memory().isEmpty()) {
             // A cluster that is behind is always near a close, and may need this very handover to catch up.
-            upkeep.run(() -> loadIntoMemory(journal, published));
+            upkeep.run(() -> loadIntoMemory(journal, committed));
         }
-        if (wantsImage(journal, published)
+        if (wantsImage(journal, committed)
                 || belongsInMemory(journal) != replica.memory().isPresent()) {
-            upkeep.offer(() -> rearrange(journal, published));
+            upkeep.offer(() -> rearrange(journal, committed));
         }
     }
 
-    private void rearrange(JournalView journal, long published) {
-        boolean wantsImage = wantsImage(journal, published);
+    private void rearrange(JournalView journal, Committed committed) {
+        boolean wantsImage = wantsImage(journal, committed);
         if (replica.memory().isEmpty() && (wantsImage || belongsInMemory(journal))) {
-            loadIntoMemory(journal, published);
+            loadIntoMemory(journal, committed);
         }
         if (wantsImage) {
             replica.writeImageWithRoomForTail();
@@ -135,15 +139,15 @@ final class Standby {
         }
     }
 
-    private void loadIntoMemory(JournalView journal, long published) {
+    private void loadIntoMemory(JournalView journal, Committed committed) {
         caughtUp = false;
-        replica.followInMemory(journal, published);
+        replica.followInMemory(journal, committed);
         caughtUp = true;
     }
 
     /** An image is made from the state in memory, so it takes room there for a while. */
-    private boolean wantsImage(JournalView journal, long published) {
-        return replica.wantsImage(journal, published)
+    private boolean wantsImage(JournalView journal, Committed committed) {
+        return replica.wantsImage(journal, committed.published())
                 && (replica.memory().isPresent() || fitsWithin(MemoryForecast.LIMIT_SHARE));
     }
 
@@ -156,11 +160,14 @@ final class Standby {
             return fitsWithin(MemoryForecast.LIMIT_SHARE);
         }
         return node.tuning().standbys() == Tuning.Standbys.IN_MEMORY
-                && (loaded ? fitsWithin(FULL_TO_UNLOAD) : fitsWithin(FULL_TO_LOAD) && replica.hasRoomOnDisk());
+                && (loaded
+                        ? fitsWithin(FULL_TO_UNLOAD)
+                        : fitsWithin(FULL_TO_LOAD) && replica.space().hasRoomOnDisk());
     }
 
     private boolean fitsWithin(double share) {
-        long wanted = wantedPageBytes.getAsLong() + (replica.memory().isPresent() ? 0 : replica.memoryBytes());
+        long wanted = wantedPageBytes.getAsLong()
+                + (replica.memory().isPresent() ? 0 : replica.space().memoryBytes());
         return wanted <= pages.capacityBytes() * share;
     }
 }

@@ -28,7 +28,16 @@ public record StateRecord(
     public static final StoredFormat<WindowChanges> CHECKPOINT_PAGE =
             new StoredFormat<>("state checkpoint", WindowChanges.class, "WindowChanges");
 
-    public long lastWindow() {
+    long firstWindow() {
+        return windows.isEmpty() ? lastWindow() : windows.getFirst().window();
+    }
+
+    /** Returns the version that the record leaves. One that holds nothing only overrides. */
+    Version version() {
+        return windows.isEmpty() && taken == null ? after : Version.afterPass(lastWindow(), pass);
+    }
+
+    long lastWindow() {
         if (taken != null) {
             return taken.window();
         }

@@ -2,7 +2,6 @@ package dev.windlass.engine.replica;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
-import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.wire.Checksummed;
 import dev.windlass.engine.wire.StoredFormat;
@@ -20,13 +19,14 @@ import org.jspecify.annotations.Nullable;
  * is missing, cut short or damaged. It is never synced. For compute threads, one at a time.
  */
 final class Tail {
-    private static final StoredFormat<Link> FORMAT = new StoredFormat<>("tail of an image", Link.class, "TailLink");
+    private static final StoredFormat<Link> FORMAT = new StoredFormat<>("tail of an image", Link.class, "TailLink", 11);
     private static final String PREFIX = "tail.";
 
     /** The length and the checksum of a link. */
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private final Folder folder;
+    private final Identity identity;
     private final long fileBytes;
     private final Deque<Stored> records = new ArrayDeque<>();
     private volatile Anchor end = Anchor.EMPTY;
@@ -34,11 +34,12 @@ final class Tail {
     private @Nullable String appendingTo;
     private long appendAt;
 
-    private record Link(Anchor previous, Logged record) {}
+    private record Link(Identity identity, ChainedRecord chained) {}
 
     private record Stored(String file, long endPosition, long bytes) {}
 
-    Tail(Folder folder, long fileBytes) {
+    Tail(Folder folder, Identity identity, long fileBytes) {
+        this.identity = identity;
         this.folder = folder;
         this.fileBytes = fileBytes;
     }
@@ -52,11 +53,8 @@ final class Tail {
     }
 
     /** Finds out afresh which records the files have after an anchor, and hands each over. */
-    void read(Anchor start, Consumer<Logged> handler) {
-        records.clear();
-        end = start;
-        bytes.set(0);
-        appendingTo = null;
+    void read(Anchor start, Consumer<ChainedRecord> handler) {
+        forgetAllAfter(start);
         for (String name : names()) {
             try (Folder.File file = folder.open(name)) {
                 readFile(name, file, handler);
@@ -65,14 +63,17 @@ final class Tail {
         deleteUnusedFiles();
     }
 
-    /** Adds the record that follows {@link #end} in the journal. */
-    void append(Logged record) {
+    /** Adds a record if it is the one that follows {@link #end}. */
+    void append(ChainedRecord record) {
+        if (!record.follows(end)) {
+            return;
+        }
         String name = appendingTo;
         if (name == null || appendAt >= fileBytes) {
-            name = PREFIX + "%016x".formatted(record.span().start());
+            name = PREFIX + "%016x".formatted(record.anchor().span().start());
             appendAt = 0;
         }
-        byte[] link = FORMAT.encode(new Link(end, record));
+        byte[] link = FORMAT.encode(new Link(identity, record));
         MemorySegment header = MemorySegment.ofArray(new byte[HEADER_BYTES]);
         header.setAtIndex(JAVA_INT_UNALIGNED, 0, link.length);
         header.setAtIndex(JAVA_INT_UNALIGNED, 1, Checksummed.checksum(link));
@@ -98,19 +99,28 @@ final class Tail {
         deleteUnusedFiles();
     }
 
+    /** Leaves the tail empty even if it throws. */
     void delete() {
-        names().forEach(folder::delete);
-        read(Anchor.EMPTY, _ -> {});
+        forgetAllAfter(Anchor.EMPTY);
+        deleteUnusedFiles();
     }
 
-    private void readFile(String name, Folder.File file, Consumer<Logged> handler) {
+    private void forgetAllAfter(Anchor start) {
+        records.clear();
+        end = start;
+        bytes.set(0);
+        appendingTo = null;
+    }
+
+    private void readFile(String name, Folder.File file, Consumer<ChainedRecord> handler) {
         long position = 0;
         for (Optional<byte[]> stored = linkAt(file, 0); stored.isPresent(); stored = linkAt(file, position)) {
             position += HEADER_BYTES + stored.get().length;
             Link link = FORMAT.decode(stored.get());
-            if (link.previous().equals(end)) {
-                handler.accept(link.record());
-                add(name, link.record());
+            identity.require(link.identity());
+            if (link.chained().follows(end)) {
+                handler.accept(link.chained());
+                add(name, link.chained());
             }
         }
     }
@@ -132,10 +142,10 @@ final class Tail {
         return sound && FORMAT.isCurrent(link) ? Optional.of(link) : Optional.empty();
     }
 
-    private void add(String file, Logged record) {
-        records.add(new Stored(file, record.span().end(), record.bytes().length));
+    private void add(String file, ChainedRecord record) {
+        records.add(new Stored(file, record.anchor().position(), record.bytes().length));
         bytes.addAndGet(record.bytes().length);
-        end = Anchor.after(record);
+        end = record.anchor();
     }
 
     private void deleteUnusedFiles() {

@@ -17,7 +17,9 @@ import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -49,7 +52,7 @@ public final class CarriedState implements AutoCloseable {
     private final List<Part> parts = new ArrayList<>();
     private final List<PageLog> logs = new ArrayList<>();
     private final Map<Class<?>, Object> caches = new HashMap<>();
-    private final CompletableFuture<Void> damage = new CompletableFuture<>();
+    private final CompletableFuture<String> damage = new CompletableFuture<>();
     private Version latest = Version.EMPTY;
 
     /** The earliest window whose end state is known. Only later ones can be queried, since that needs their start. */
@@ -63,7 +66,7 @@ public final class CarriedState implements AutoCloseable {
         this.partitions = partitions;
         this.pool = pool;
         Supplier<PageLog> nextLog = () -> {
-            logs.add(new PageLog(pool, folder, "part-" + parts.size(), () -> damage.complete(null)));
+            logs.add(new PageLog(pool, folder, "part-" + parts.size(), damage::complete));
             return logs.getLast();
         };
         for (TableSpec spec : job.declared(TableSpec.class)) {
@@ -185,10 +188,12 @@ public final class CarriedState implements AutoCloseable {
     /**
      * Moves one page of old values or archived rows from memory to the disk, and tells whether there was one.
      *
+     * @param finished the old values that later windows have replaced are likely to be read soon
      * @throws java.io.UncheckedIOException if the disk refuses it, which does no harm
      */
-    public synchronized boolean spill() {
+    public synchronized boolean spill(long finished) {
         requireUsable();
+        tables.values().forEach(table -> table.noteFinished(Version.endOf(finished)));
         return parts.stream().anyMatch(Part::spill);
     }
 
@@ -198,9 +203,22 @@ public final class CarriedState implements AutoCloseable {
         tables.values().forEach(table -> table.index.makeRoom(share));
     }
 
-    /** Has each spilled page checked again when it is next read. */
-    public synchronized void forgetChecks() {
-        logs.forEach(PageLog::forgetChecks);
+    /** Returns a check of all spilled pages. Each call of it reads one, and tells whether to go on. Other work may come between. */
+    public BooleanSupplier spilledPagesCheck() {
+        Deque<PageLog> unchecked = new ArrayDeque<>(logs);
+        long[] offset = {0};
+        return () -> {
+            synchronized (this) {
+                requireUsable();
+                if (!unchecked.isEmpty()) {
+                    offset[0] = unchecked.element().checkSpilledPage(offset[0]).orElse(0);
+                    if (offset[0] == 0) {
+                        unchecked.remove();
+                    }
+                }
+                return !unchecked.isEmpty();
+            }
+        };
     }
 
     /** Returns about how many bytes the newest version holds, without its indexes and its history. */
@@ -212,8 +230,8 @@ public final class CarriedState implements AutoCloseable {
         return logs.stream().mapToLong(PageLog::spilledBytes).sum();
     }
 
-    /** Completes if a spilled page turns out to be damaged. Every further use then says "unavailable". */
-    public CompletableFuture<Void> damage() {
+    /** Completes, with what is wrong, if a spilled page turns out to be damaged. Every further use then says "unavailable". */
+    public CompletableFuture<String> damage() {
         return damage;
     }
 

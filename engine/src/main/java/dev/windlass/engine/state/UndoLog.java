@@ -113,8 +113,8 @@ final class UndoLog implements AutoCloseable {
         entries.dropBefore(entry * width * Long.BYTES);
     }
 
-    boolean spill() {
-        return entries.spill();
+    boolean spillBefore(long entry) {
+        return entries.spillBefore(entry * width * Long.BYTES);
     }
 
     /** Gives a copied page of the rows' fields the values that it had when the log had that size. */

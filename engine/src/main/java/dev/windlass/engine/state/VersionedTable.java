@@ -17,12 +17,19 @@ import java.util.stream.LongStream;
  * new row needs no entry.
  */
 final class VersionedTable extends TableKeys implements Table, Part {
+    /**
+     * Later passes, and reads of the latest published window, look at the running window's entries at random. So those stay in
+     * memory, up to this share of the rows.
+     */
+    private static final int ROWS_PER_RECENT_ENTRY = 8;
+
     private final String name;
     private final UndoLog undoLog;
     private final Marks rowMarks = new Marks();
     private final Marks undoMarks = new Marks();
     private int carriedSize;
     private long carriedUndoSize;
+    private Version finished = Version.EMPTY;
 
     /** What an image says of a table, beside its pages. */
     record Outline(PagedRows.Outline rows, int buckets, UndoLog.Outline undoLog, Rows rowMarks, Rows undoMarks) {}
@@ -138,9 +145,15 @@ final class VersionedTable extends TableKeys implements Table, Part {
         undoMarks.dropThrough(version);
     }
 
+    /** Notes that passes after a version may be running, whose entries are not to be spilled yet. */
+    void noteFinished(Version version) {
+        finished = version;
+    }
+
     @Override
     public boolean spill() {
-        return undoLog.spill();
+        long recentEntries = Math.min(undoLog.size() - undoSizeAt(finished), rows.size() / ROWS_PER_RECENT_ENTRY);
+        return undoLog.spillBefore(undoLog.size() - recentEntries);
     }
 
     @Override

@@ -95,7 +95,7 @@ final class WindowTables implements Part {
             throw new IllegalArgumentException("The window table '" + storedName.substring(PREFIX.length()) + "' has "
                     + table.width() + " fields, and not " + width);
         }
-        PageLog oldValues = new PageLog(pool, Folder.NONE, "", () -> {});
+        PageLog oldValues = new PageLog(pool, Folder.NONE, "", _ -> {});
         VersionedTable created = new VersionedTable(storedName, new PagedRows(pool, width), partition, pool, oldValues);
         int last = Math.min(MAX_EXPECTED_ROWS, lastSizes.getOrDefault(storedName, 0));
         created.index.expect(last + last / 4);

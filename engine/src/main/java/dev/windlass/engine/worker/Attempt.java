@@ -12,6 +12,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -82,8 +83,11 @@ final class Attempt {
         }
     }
 
+    /** Damage can surface as any failure, also as one of the job, in whose code it is met. Only the cause is reported. */
     Report.Looping report() {
-        return new Report.Looping(ready, activity.get(), exchange.isWaiting(), failure, finished);
+        int[] damaged = damagedPartitions();
+        return new Report.Looping(
+                ready, activity.get(), exchange.isWaiting(), damaged.length == 0 ? failure : null, damaged, finished);
     }
 
     void cancel() {
@@ -97,11 +101,8 @@ final class Attempt {
                     + partitions.stream()
                             .filter(partition -> !isRestored(partition))
                             .count() + " partitions";
+            rollBack();
             changed.await(() -> partitions.stream().allMatch(Attempt::isRestored));
-            List<StateLog> logs = partitions.stream()
-                    .map(partition -> partition.state().orElseThrow())
-                    .toList();
-            node.fibers().compute(1, () -> logs.forEach(log -> log.rollBackTo(plan.base())));
             partitions.forEach(partition -> partition
                     .preparer()
                     .goOnFrom(plan.base(), partition.state().orElseThrow().marks()));
@@ -109,10 +110,7 @@ final class Attempt {
             while (true) {
                 activity = () -> "";
                 onChange.run();
-                changed.await(() -> isDamaged() || (directed != null && directed.number() > lastBatch));
-                if (isDamaged()) {
-                    throw EngineException.unavailable("A local copy on node " + node.id() + " is damaged");
-                }
+                changed.await(() -> directed != null && directed.number() > lastBatch);
                 Batch batch = Objects.requireNonNull(directed);
                 lastBatch = batch.number();
                 finished = runBatch(batch);
@@ -126,6 +124,21 @@ final class Attempt {
         }
     }
 
+    /** No partition waits for the others to be restored, because reads of newly published windows wait for it. */
+    private void rollBack() {
+        List<Partition> left = new ArrayList<>(partitions);
+        while (!left.isEmpty()) {
+            changed.await(
+                    () -> left.stream().anyMatch(partition -> partition.state().isPresent()));
+            List<StateLog> logs = left.stream()
+                    .flatMap(partition -> partition.state().stream())
+                    .toList();
+            left.removeIf(partition -> partition.state().isPresent());
+            StateLog.rollBack(node, logs, plan.base());
+            onChange.run();
+        }
+    }
+
     private Report.Finished runBatch(Batch batch) {
         BatchRun run = new BatchRun(node, plan, exchange, threads, partitions, batch);
         activity = run::activity;
@@ -134,14 +147,18 @@ final class Attempt {
 
     private void fail(RuntimeException cause) {
         failure = Report.Failure.of(cause);
-        LOG.warn("The attempt in epoch {} has failed: {}", plan.epoch(), failure.message(), cause.getCause());
+        if (damagedPartitions().length == 0) {
+            LOG.warn("The attempt in epoch {} has failed: {}", plan.epoch(), failure.message(), cause.getCause());
+        }
         scope.cancel();
         onChange.run();
     }
 
-    /** The next plan has such a partition restored again. */
-    private boolean isDamaged() {
-        return partitions.stream().anyMatch(Partition::isDamaged);
+    private int[] damagedPartitions() {
+        return partitions.stream()
+                .filter(Partition::isDamaged)
+                .mapToInt(Partition::number)
+                .toArray();
     }
 
     private static boolean isRestored(Partition partition) {

@@ -53,7 +53,7 @@ final class OwnedPartitions {
         for (int number = 0; number < plan.owners().length; number++) {
             boolean owned = member && plan.owners()[number] == node.id();
             Partition held = partitions.get(number);
-            if (held != null && (!owned || held.ownedSince() != plan.ownedSince()[number] || held.isDamaged())) {
+            if (held != null && (!owned || held.ownedSince() != plan.ownedSince()[number])) {
                 held.close();
                 partitions.remove(number);
                 replicas.disown(number);
@@ -63,6 +63,7 @@ final class OwnedPartitions {
                         number, added -> new Partition(node, shared, plan, added, replicas.own(added)));
             }
         }
+        partitions.values().forEach(partition -> partition.state().ifPresent(StateLog::expectRollBack));
         replicas.makeRoom();
     }
 
@@ -90,7 +91,7 @@ final class OwnedPartitions {
     Optional<QueryQueue> queriesOf(int partition, long epoch, long window) {
         return Optional.ofNullable(partitions.get(partition))
                 .filter(_ -> adoptedEpoch >= epoch)
-                .flatMap(Partition::state)
+                .flatMap(owned -> owned.stateAsOf(window))
                 .map(StateLog::queries)
                 .or(() -> replicas.queriesOf(partition, window));
     }

@@ -88,8 +88,9 @@ final class OwnerDesk {
 
     private Page readPage(BackupCalls.ReadPage request) {
         partitions.requireEpoch(request.epoch());
-        CarriedState state =
-                partitions.restored(request.partition(), Partition::state).state();
+        CarriedState state = partitions
+                .restored(request.partition(), owned -> owned.stateAsOf(request.window()))
+                .state();
         return node.fibers().compute(() -> Pager.read(node, state, request.window(), request.position()));
     }
 
@@ -113,7 +114,7 @@ final class OwnerDesk {
                     .orElseGet(() -> {
                         partitions.requireEpoch(ask.epoch());
                         return partitions
-                                .restored(request.partition(), Partition::state)
+                                .restored(request.partition(), owned -> owned.stateAsOf(ask.window()))
                                 .queries();
                     });
             answers.add(queue.answer(query, request.rows(), ask.window()));

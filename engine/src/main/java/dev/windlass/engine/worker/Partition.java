@@ -8,9 +8,9 @@ import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.replica.Committed;
 import dev.windlass.engine.replica.Replica;
 import dev.windlass.engine.replica.Upkeep;
-import dev.windlass.engine.state.Version;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,7 +63,12 @@ final class Partition {
         this.scope = node.fibers().newScope();
 
         scope.spawn(this::runInput);
-        scope.spawn(() -> replica.use(() -> runState(replica, plan.base())));
+        Committed kept = new Committed(node.view().progress().published(), plan.base());
+        scope.spawn(() -> replica.use(() -> runState(replica, kept)));
+    }
+
+    int number() {
+        return number;
     }
 
     long ownedSince() {
@@ -76,6 +81,11 @@ final class Partition {
 
     Optional<StateLog> state() {
         return Optional.ofNullable(state.log);
+    }
+
+    /** Returns the state once it can answer for a window that is published. */
+    Optional<StateLog> stateAsOf(long window) {
+        return state().filter(log -> log.isExactThrough(window));
     }
 
     /** Tells whether the state has met a damaged local file, and so has to be restored again. */
@@ -124,10 +134,10 @@ final class Partition {
         }
     }
 
-    private void runState(Replica replica, Version base) {
+    private void runState(Replica replica, Committed kept) {
         try {
-            StateLog log = state.restore(
-                    journal -> shared.restoring().call(() -> StateLog.restore(node, journal, replica, base)));
+            StateLog log =
+                    state.restore(journal -> shared.restoring().call(() -> new StateLog(node, journal, replica, kept)));
             var _ = log.state().damage().thenRun(() -> node.fibers().runInTurn(shared.onChange()));
             keepTidy(() -> log.tidy(shared.upkeep()));
         } finally {

@@ -61,7 +61,7 @@ final class Preparer {
     void goOnFrom(Version base, PassMarks marks) {
         nextPasses.entrySet().removeIf(next -> next.getValue().number() != base.passesOver(next.getKey()));
         int passes = base.passesOver(base.window());
-        if (passes > 0 && base.window() > droppedThrough) {
+        if (passes > 0 && base.window() > node.view().progress().published()) {
             InputMark taken = marks.at(base);
             nextPasses.computeIfAbsent(base.window(), _ -> newPass(passes, taken));
             release(taken);

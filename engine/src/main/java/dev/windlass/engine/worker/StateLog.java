@@ -4,12 +4,12 @@ import dev.windlass.engine.Limit;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
-import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.replica.Committed;
 import dev.windlass.engine.replica.Follow;
 import dev.windlass.engine.replica.MemoryCopy;
 import dev.windlass.engine.replica.PassMarks;
@@ -42,23 +42,46 @@ final class StateLog {
     private final CarriedState state;
     private final Loader loader;
 
-    /** Whether the journal may end with changes that were rolled back, which the next commit must override. */
-    private boolean endsWithAborted;
+    /** The last pass that has not been dropped. Each record builds on it, and so overrides any that have. */
+    private Version lastPass;
 
-    private StateLog(NodeContext node, Journal journal, Replica replica, MemoryCopy copy) {
+    /**
+     * Later windows may be published without a pass that is in the state here. That can be from the moment at which a new plan
+     * drops the pass until it has been rolled back.
+     */
+    private long exactThrough;
+
+    private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+
+    /** Brings a replica to the end of a journal that has been fenced, and drops whatever a plan did not keep when it was made. */
+    StateLog(NodeContext node, Journal journal, Replica replica, Committed kept) {
         this.node = node;
         this.journal = journal;
         this.replica = replica;
-        this.copy = copy;
+        this.copy = replica.restore(journal.view(), kept.lastPass());
         this.state = copy.state();
         this.loader = new Loader(node, this);
+        this.lastPass = kept.lastPass();
+        this.exactThrough = kept.published();
     }
 
-    /** Brings a replica to the end of a journal that has been fenced, and drops whatever follows {@code base}. */
-    static StateLog restore(NodeContext node, Journal journal, Replica replica, Version base) {
-        StateLog log = new StateLog(node, journal, replica, replica.restore(journal.view()));
-        log.endsWithAborted = node.fibers().compute(() -> log.copy.endAt(base));
-        return log;
+    /** Undoes all passes after a new plan's base. No pass may be running. */
+    static void rollBack(NodeContext node, List<StateLog> logs, Version base) {
+        node.fibers().compute(1, () -> logs.forEach(log -> log.copy.rollBackTo(base)));
+        for (StateLog log : logs) {
+            log.lastPass = base;
+            log.exactThrough = Long.MAX_VALUE;
+        }
+    }
+
+    /** Comes with each new plan, before any window is published under it. */
+    void expectRollBack() {
+        exactThrough = committed().published();
+    }
+
+    /** Tells whether the state holds exactly what was committed, up to a window that is published. */
+    boolean isExactThrough(long window) {
+        return window <= exactThrough;
     }
 
     CarriedState state() {
@@ -79,7 +102,7 @@ final class StateLog {
 
     /** Tells a standby what there is to read. */
     Follow.End end() {
-        return new Follow.End(journal.view().outline(), node.view().progress().published(), replica.footprint());
+        return new Follow.End(journal.view().outline(), committed(), replica.footprint());
     }
 
     boolean hasCheckpoint() {
@@ -93,31 +116,34 @@ final class StateLog {
     void startFrom(long window, Iterable<Supplier<byte[]>> pages) {
         journal.attach(new Attachment.Checkpoint(window - 1), pages, _ -> true);
         copy.startFromCheckpoint(window - 1);
-        var _ = append(window, StateRecord.FORMAT.encode(new StateRecord(Version.endOf(window), 0, List.of(), null)));
+        lastPass = Version.endOf(window);
+        StateRecord empty = new StateRecord(lastPass, 0, List.of(), null);
+        append(empty, StateRecord.FORMAT.encode(empty));
         node.fibers().compute(1, () -> state.forgetBefore(window - 1));
-    }
-
-    /** For compute threads. */
-    void rollBackTo(Version base) {
-        endsWithAborted |= copy.rollBackTo(base);
     }
 
     /** Makes a batch durable: its changes, and where in the input it stopped if a later pass may have to know. */
     void sync(Batch batch, List<WindowChanges> windows, @Nullable InputMark taken) {
         List<WindowChanges> changed =
                 windows.stream().filter(changes -> !changes.isEmpty()).toList();
-        if (changed.isEmpty() && taken == null && !endsWithAborted) {
-            return;
+        boolean mayEndWithDropped = !lastAppend.isDone() || copy.endsAfter(lastPass);
+        if (!changed.isEmpty() || taken != null || mayEndWithDropped) {
+            StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken);
+            byte[] bytes = node.fibers().compute(() -> StateRecord.FORMAT.encode(record));
+            copy.marks().add(record);
+            append(record, bytes);
+            node.fibers().await(lastAppend);
         }
-        StateRecord record = new StateRecord(batch.base(), batch.pass(), changed, taken);
-        byte[] bytes = node.fibers().compute(() -> StateRecord.FORMAT.encode(record));
-        copy.marks().add(record);
-        node.fibers().await(append(batch.lastWindow(), bytes));
+        lastPass = Version.afterPass(batch.lastWindow(), batch.pass());
     }
 
-    private CompletableFuture<?> append(long lastWindow, byte[] record) {
-        endsWithAborted = false;
-        return journal.append(record).thenAccept(span -> copy.note(new Logged(span, record), lastWindow));
+    private void append(StateRecord record, byte[] bytes) {
+        int length = bytes.length;
+        lastAppend = journal.append(bytes).thenAccept(span -> copy.note(record, span, journal.stampOf(span), length));
+    }
+
+    private Committed committed() {
+        return new Committed(Math.min(node.view().progress().published(), exactThrough), lastPass);
     }
 
     /** Stores a cut, and drops all others but those in {@code lineage}. The loop waits, so {@link #tidy} deletes them. */
@@ -157,8 +183,9 @@ final class StateLog {
      * restore enough.
      */
     void tidy(Upkeep upkeep) {
-        long published = node.view().progress().published();
-        replica.settle(published);
+        Committed committed = committed();
+        long published = committed.published();
+        replica.settle(committed);
         if (copy.isWorthCompacting(node.tuning().segmentBytes())) {
             upkeep.offer(this::writeCheckpoint);
         }

@@ -1,7 +1,6 @@
 package dev.windlass.engine.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
@@ -11,7 +10,6 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.log.JournalView;
-import dev.windlass.engine.log.Outlines;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Disk;
@@ -25,12 +23,9 @@ import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.MemoryFolder;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,36 +33,40 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** One replica on real threads, with a journal of one ledger that a test writes. Each record adds one key to a table. */
-final class Bench implements Ledgers.Reader {
+/** One replica on real threads, with a journal that a test writes. Each record adds one key to a table. */
+final class Bench {
     private static final TableSpec TABLE = new TableSpec("table", 2);
     private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(TABLE));
-    private static final byte LAST_PIECE = 1;
 
     final PagePool pool = new PagePool(128, Long.MAX_VALUE, Arena.ofAuto());
-    final MemoryFolder folder = new MemoryFolder();
-    boolean ledgerFails;
+    final MemoryFolder folder;
+    final ScriptedJournal ledgers = new ScriptedJournal();
     long millisPerLookAtTheClock;
 
-    private final List<byte[]> entries = new ArrayList<>();
+    private final int partition;
     final NodeContext node;
     private Replica replica;
     private long millis;
 
     Bench() {
-        CompletableFuture<Ledgers.Reader> opened = completedFuture(this);
+        this(new UUID(0, 0), 0, new MemoryFolder());
+    }
+
+    Bench(UUID cluster, int partition, MemoryFolder folder) {
+        this.partition = partition;
+        this.folder = folder;
+        Function<Object[], CompletableFuture<?>> peek = arguments -> completedFuture(ledgers.peek((long) arguments[0]));
         Platform platform = new Platform(
                 UUID.randomUUID(),
                 standIn(
                         Scheduler.class,
                         new ThreadScheduler(1),
-                        Map.of("monotonicMillis", () -> millis += millisPerLookAtTheClock)),
+                        Map.of("monotonicMillis", _ -> millis += millisPerLookAtTheClock)),
                 null,
-                standIn(Ledgers.class, null, Map.of("peek", () -> opened)),
+                standIn(Ledgers.class, null, Map.of("peek", peek)),
                 null,
                 null,
                 pool,
@@ -77,15 +76,20 @@ final class Bench implements Ledgers.Reader {
                         null,
                         Map.of(
                                 "folderOf",
-                                () -> folder,
+                                _ -> folder,
                                 "space",
-                                () -> new Disk.Space(0, 1 << 30, 0),
+                                _ -> new Disk.Space(0, 1 << 30, 0),
                                 "partitionsAtStart",
-                                Set::of)),
+                                _ -> Set.of())),
                 () -> Lineup.of(1));
         EngineSettings settings = EngineSettings.of(1, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
         node = NodeContext.create(0, settings, Tuning.defaults(), JOB, platform);
-        replica = new Replica(node, 0);
+        replica = new Replica(node, partition, () -> {});
+    }
+
+    /** Says that the windows up to this one are published with all their passes. */
+    static Committed allThrough(long window) {
+        return new Committed(window, Version.endOf(window));
     }
 
     static List<Long> keysOf(CarriedState state, long window) {
@@ -110,15 +114,11 @@ final class Bench implements Ledgers.Reader {
     /** Keeps nothing but the files. */
     void restart() {
         use(Replica::unloadAndWait);
-        replica = new Replica(node, 0);
+        replica = new Replica(node, partition, () -> {});
     }
 
     JournalView journal() {
-        return new JournalView(node.storage(), Outlines.ofOneLedger(entries.size()));
-    }
-
-    void startAnotherHistory() {
-        entries.clear();
+        return new JournalView(node.storage(), ledgers.outline());
     }
 
     /** Each window adds its own number. */
@@ -137,39 +137,16 @@ final class Bench implements Ledgers.Reader {
         Version base = pass == 0 ? Version.endOf(window - 1) : Version.afterPass(window, pass - 1);
         byte[] record = StateRecord.FORMAT.encode(
                 new StateRecord(base, pass, List.of(new WindowChanges(window, List.of(table), List.of())), null));
-        entries.add(ByteBuffer.allocate(1 + record.length)
-                .put(LAST_PIECE)
-                .put(record)
-                .array());
+        ledgers.append(record);
     }
-
-    @Override
-    public long id() {
-        return 0;
-    }
-
-    @Override
-    public int size() {
-        return entries.size();
-    }
-
-    @Override
-    public CompletableFuture<List<byte[]>> read(int from, int to) {
-        return ledgerFails
-                ? failedFuture(new IOException("No bookie answers"))
-                : completedFuture(List.copyOf(entries.subList(from, to)));
-    }
-
-    @Override
-    public void close() {}
 
     /** Answers the named methods itself, and passes the others on. */
-    private static <T> T standIn(Class<T> type, T others, Map<String, Supplier<Object>> answers) {
+    private static <T> T standIn(Class<T> type, T others, Map<String, Function<Object[], ?>> answers) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(),
                 new Class<?>[] {type},
                 (_, method, arguments) -> answers.containsKey(method.getName())
-                        ? answers.get(method.getName()).get()
+                        ? answers.get(method.getName()).apply(arguments)
                         : method.invoke(others, arguments)));
     }
 }

@@ -22,7 +22,7 @@ class ReplicasTest {
             Scope owner = fibers.newScope();
             // As a standby does, which keeps the replica until its step on a compute thread has ended.
             replica.use(() -> {
-                replica.followInMemory(bench.journal(), 99);
+                replica.followInMemory(bench.journal(), Bench.allThrough(99));
                 owner.spawn(() -> replica.use(replica::unload));
                 owner.cancel();
                 replicas.disown(0);

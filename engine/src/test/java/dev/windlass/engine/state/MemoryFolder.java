@@ -1,5 +1,7 @@
 package dev.windlass.engine.state;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import dev.windlass.engine.platform.Folder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +16,7 @@ public final class MemoryFolder implements Folder {
 
     private final Map<String, MemoryFile> files = new TreeMap<>();
     private long writesUntilRefusal = -1;
+    private boolean refusesDeletions;
 
     private final class MemoryFile implements File {
         final MemorySegment bytes = MemorySegment.ofArray(new byte[FILE_BYTES]);
@@ -26,6 +29,9 @@ public final class MemoryFolder implements Folder {
 
         @Override
         public void read(long position, MemorySegment target) {
+            if (position + target.byteSize() > size) {
+                throw new UncheckedIOException(new IOException("The file is cut short"));
+            }
             target.copyFrom(bytes.asSlice(position, target.byteSize()));
         }
 
@@ -39,11 +45,6 @@ public final class MemoryFolder implements Folder {
         }
 
         @Override
-        public MemorySegment map(long length) {
-            return bytes;
-        }
-
-        @Override
         public void sync() {}
 
         @Override
@@ -53,6 +54,15 @@ public final class MemoryFolder implements Folder {
     /** Refuses one write, after that many more. */
     public void refuseWriteAfter(int writes) {
         writesUntilRefusal = writes;
+    }
+
+    public void refuseDeletions() {
+        refusesDeletions = true;
+    }
+
+    public void flipABit(String name, long position) {
+        MemorySegment bytes = files.get(name).bytes;
+        bytes.set(JAVA_BYTE, position, (byte) (bytes.get(JAVA_BYTE, position) ^ 1));
     }
 
     /** Returns what another process would find. */
@@ -79,6 +89,9 @@ public final class MemoryFolder implements Folder {
 
     @Override
     public void delete(String name) {
+        if (refusesDeletions) {
+            throw new UncheckedIOException(new IOException("Read-only file system"));
+        }
         files.remove(name);
     }
 }

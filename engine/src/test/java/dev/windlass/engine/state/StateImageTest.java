@@ -18,8 +18,6 @@ import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,7 +90,7 @@ class StateImageTest {
     @Test
     void aWrongBitInAnImageIsFoundWhenItIsOpened() {
         StateImage image = imageOfTenWindows();
-        flipABitIn("image");
+        folder.flipABit("image", 100);
 
         assertThatThrownBy(() -> reopen(image)).isInstanceOf(DamagedCopy.class);
     }
@@ -100,7 +98,7 @@ class StateImageTest {
     @Test
     void aWrongBitInASpilledPageIsFoundWhenItIsRead() {
         StateImage image = imageOfTenWindows();
-        flipABitIn("part-1.0");
+        folder.flipABit("part-1.0", 100);
         reopen(image);
 
         assertThat(state.damage()).isNotDone();
@@ -132,11 +130,6 @@ class StateImageTest {
         StateImage image = state.image(9);
         write(image, () -> {});
         return image;
-    }
-
-    private void flipABitIn(String name) {
-        MemorySegment bytes = folder.open(name).map(1);
-        bytes.set(ValueLayout.JAVA_BYTE, 100, (byte) (bytes.get(ValueLayout.JAVA_BYTE, 100) ^ 1));
     }
 
     /** Tells whether the image was finished, which it is not if the index has grown meanwhile. */
@@ -185,7 +178,7 @@ class StateImageTest {
         }
         state.archive(ARCHIVE).append(archived);
         for (int pages = random.nextInt(8); pages > 0; pages--) {
-            state.spill();
+            state.spill(window - random.nextInt(2));
         }
     }
 

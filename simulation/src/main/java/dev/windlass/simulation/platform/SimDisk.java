@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
-/** The local copies on one machine. They outlive its processes, and between two of those anything may happen to them. */
+/** The local copies on one machine. They outlive its processes, and anything may happen to them at any time. */
 public final class SimDisk {
-    /** What can happen to the files while no process runs. */
+    /** What can happen to the files. */
     public enum Harm {
         /** Some files are gone. */
         MISSING,
@@ -29,6 +30,10 @@ public final class SimDisk {
         TORN,
         /** Some files have a wrong bit. */
         FLIPPED,
+        /** Some files hold nothing but zeros. */
+        ZEROED,
+        /** Each partition's folder has the files of another. */
+        SWAPPED,
         /** All files are as they were when an earlier process started. */
         STALE,
         /** Some files are as they were then. */
@@ -79,8 +84,17 @@ public final class SimDisk {
     /** Harms each file with the given chance. */
     public void harm(Harm harm, double chance, RandomGenerator random) {
         if (harm == Harm.STALE) {
-            folders.clear();
-            earlier.forEach((partition, files) -> folders.put(partition, copyOf(files)));
+            folders.values().forEach(Map::clear);
+            earlier.forEach((partition, files) ->
+                    folders.computeIfAbsent(partition, _ -> new TreeMap<>()).putAll(copyOf(files)));
+            return;
+        }
+        if (harm == Harm.SWAPPED) {
+            List<Map<String, Contents>> shifted = new ArrayList<>();
+            folders.values().forEach(files -> shifted.add(new TreeMap<>(files)));
+            Collections.rotate(shifted, 1);
+            folders.values().forEach(Map::clear);
+            folders.values().forEach(files -> files.putAll(shifted.removeFirst()));
             return;
         }
         folders.forEach((partition, files) -> List.copyOf(files.keySet()).stream()
@@ -136,6 +150,8 @@ public final class SimDisk {
             files.remove(name);
         } else if (harm == Harm.PARTLY_STALE) {
             files.put(name, old.getOrDefault(name, file).copy());
+        } else if (harm == Harm.ZEROED) {
+            Arrays.fill(file.bytes, (byte) 0);
         } else if (file.size > 0 && harm == Harm.TORN) {
             file.size = random.nextInt(file.size);
         } else if (file.size > 0) {
@@ -174,7 +190,10 @@ public final class SimDisk {
 
         @Override
         public void rename(String from, String to) {
-            files.put(to, Objects.requireNonNull(files.remove(from)));
+            if (!files.containsKey(from)) {
+                throw new UncheckedIOException(new IOException("No such file"));
+            }
+            files.put(to, files.remove(from));
         }
 
         @Override
@@ -212,12 +231,6 @@ public final class SimDisk {
             contents.reserve(position + source.byteSize());
             MemorySegment.copy(source, 0, MemorySegment.ofArray(contents.bytes), position, source.byteSize());
             contents.size = (int) Math.max(contents.size, position + source.byteSize());
-        }
-
-        @Override
-        public MemorySegment map(long bytes) {
-            contents.reserve(bytes);
-            return MemorySegment.ofArray(contents.bytes).asReadOnly();
         }
 
         @Override

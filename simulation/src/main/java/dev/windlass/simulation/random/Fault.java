@@ -19,6 +19,8 @@ enum Fault {
     SLOW_NODE,
     CLOCK_JUMP,
     FULL_DISK,
+    /** A node's local copies come to harm while it runs. */
+    HARMED_FILES,
     /** The store seals ledgers under their writers. */
     SEAL_LEDGERS,
     /** Frames are lost and delayed, and calls on the stores fail with unknown outcome. */

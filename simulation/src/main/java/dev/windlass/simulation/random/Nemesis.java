@@ -193,6 +193,10 @@ final class Nemesis {
                 machine.setDiskFull(true);
                 yield () -> machine.setDiskFull(false);
             }
+            case HARMED_FILES -> {
+                harmFiles(node);
+                yield () -> harmFiles(node);
+            }
             case SEAL_LEDGERS -> {
                 cluster.site().ledgers().sealLedgersOn(node);
                 yield () -> cluster.site().ledgers().sealLedgersOn(node);
@@ -214,16 +218,19 @@ final class Nemesis {
     /** A node's local copies are only a cache, so any number of them may have come to harm. */
     private void restart(int node) {
         if (!cluster.process(node).isAlive()) {
-            SimDisk disk = cluster.site().disk(node);
             if (world.chance(0.5)) {
-                SimDisk.Harm harm = world.pick(List.of(SimDisk.Harm.values()));
-                world.logFault("  the files of node " + node + " are " + harm);
-                disk.harm(harm, world.pick(List.of(0.1, 0.5, 1.0)), world.random());
+                harmFiles(node);
             } else {
-                disk.remember();
+                cluster.site().disk(node).remember();
             }
         }
         cluster.start(node);
+    }
+
+    private void harmFiles(int node) {
+        SimDisk.Harm harm = world.pick(List.of(SimDisk.Harm.values()));
+        world.logFault("  the files of node " + node + " are " + harm);
+        cluster.site().disk(node).harm(harm, world.pick(List.of(0.1, 0.5, 1.0)), world.random());
     }
 
     private Runnable firewall(int node) {

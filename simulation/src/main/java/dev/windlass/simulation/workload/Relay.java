@@ -44,7 +44,7 @@ public record Relay(int keys, int hops) implements Workload, Job {
     private static final Channel PAYMENTS = Channel.byKey("payments", 3);
 
     private static final TableSpec BALANCES = new TableSpec("balances", 3);
-    private static final ArchiveSpec DEPOSITS = new ArchiveSpec("deposits", 3);
+    public static final ArchiveSpec DEPOSITS = new ArchiveSpec("deposits", 3);
     private static final Aggregate ALL_BALANCES = Aggregate.sum("all balances");
 
     private static final Aggregate WINDOW_PAYMENTS = Aggregate.sum("payments of the last window with input");

@@ -15,6 +15,7 @@ import dev.windlass.engine.Verdict;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.simulation.cluster.Cluster;
+import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.workload.Workload;
@@ -87,6 +88,24 @@ class BackupTest {
                 }
                 assertThat(results(s, next)).containsExactlyInAnyOrderElementsOf(model.facts());
             }
+        });
+    }
+
+    /** After a restore, all partitions' journals end with the same record at the same place. */
+    @Test
+    void noPartitionOfARestoredClusterTakesTheCopyOfAnother() {
+        Backup backup = backUp(1, new Components(ComponentsJob.CONTRACTION, ACCOUNTS), LAST_WINDOW);
+        Scenario s = scenario(2, backup.workload);
+        s.run(() -> {
+            restore(s, backup);
+            s.world.sleep(5_000);
+            for (int node : s.cluster.nodes()) {
+                s.cluster.process(node).kill();
+                s.cluster.site().disk(node).harm(SimDisk.Harm.SWAPPED, 1, s.world.random());
+            }
+            restartAll(s);
+
+            assertThat(answers(s, LAST_WINDOW)).isEqualTo(backup.answers);
         });
     }
 
