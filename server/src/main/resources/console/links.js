@@ -32,8 +32,8 @@ export function linkColumns(linkOf) {
 /** Says what the times in a path or a history mean, given the reply's `earliest`. */
 export function aboutTimes(earliest) {
   return earliest
-    ? 'Each pair is shown with its earliest link.'
-    : 'Some links are from windows of release 0.2.0 or older: their pairs may have earlier ones.';
+    ? 'Each link is the one that first joined its two sides.'
+    : 'Some links are from windows of a release before 0.3.0: other links may have joined sooner.';
 }
 
 export function kindTag(kind) {

@@ -20,8 +20,8 @@ export function historyCard(ring, { merges, more, earliest }) {
     (await ring.history(EXPORTED_MERGES)).merges.map((merge) =>
       [merge.window, merge.label, merge.size, ...linkRow(merge.link)]));
   const extent = more
-    ? `${count(merges.length)} merges of the latest windows; the export has up to ${count(EXPORTED_MERGES)}. Step back for more.`
-    : 'What joined, and a link that leads out of it, newest first.';
+    ? `The newest ${count(merges.length)} merges; the export has up to ${count(EXPORTED_MERGES)}. Step back for more.`
+    : 'What joined, and by which link, newest first.';
   const hint = `${extent} ${aboutTimes(earliest)}`;
   return card({ name: 'history', title: 'History', hint, actions }, table(LAYOUT, merges, 'Nothing has joined it.'));
 }

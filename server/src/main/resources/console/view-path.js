@@ -49,12 +49,12 @@ async function answer(api, typed, window) {
   return [
     figures(
       ['Path', plural(links.length, 'link')],
-      ['Linked at the latest by (UTC)', time(Math.max(...links.map((link) => link.time)))],
+      [earliest ? 'First linked (UTC)' : 'Linked at the latest by (UTC)', time(Math.max(...links.map((link) => link.time)))],
       ['Ring', accountLink(ends[0].label)],
       ['Accounts in the ring', count(ends[0].size)]),
     links.length <= MAX_DRAWN_LINKS && card(
       { name: links.length > MAX_SHORT_LINKS ? 'drawing' : 'short-drawing', title: 'Path',
-        hint: 'A shorter one may exist, or one that was complete sooner in the same window.' },
+        hint: 'A shorter one may exist.' },
       drawGraph({ links, focus: from, goal: to, addressFor: (account) => addressOf('ring', { account }) })),
     card({ name: 'steps', title: 'Links, in order', hint, actions },
       table([step, ...linkColumns((link) => link)], links.slice(0, MAX_LISTED_LINKS))),

@@ -38,11 +38,11 @@ public final class WindowReader {
     public record Component(String label, long size, long growth) {}
 
     /**
-     * Accepted links that lead from one account to another. The newest is in the window that first linked the two.
+     * The links that joined, and that lead from one account to another. The two were apart until the newest.
      *
      * @param links null if the path found has over 10,000
-     * @param earliest whether each link is known to be the earliest of its pair, as it is unless release 0.2.0 or an
-     *     older one published its window
+     * @param earliest whether each link is known to be the earliest that joined its two sides, as it is unless a release
+     *     before 0.3.0 published its window
      */
     public record Path(boolean connected, @Nullable List<Link> links, boolean earliest) {}
 
@@ -51,7 +51,7 @@ public final class WindowReader {
      *
      * @param formedWindow when the first account of its main forerunner appeared, or null for a component of one
      * @param merges by the time of their links, newest first
-     * @param more whether merges were left out. They are of the last one's window or of earlier ones.
+     * @param more whether older merges were left out
      * @param earliest as for a {@link Path}
      */
     public record History(
@@ -62,7 +62,7 @@ public final class WindowReader {
             boolean more,
             boolean earliest) {}
 
-    /** A component of the window before or a new account that joined another, and a link that leads out of it. */
+    /** A component of the window before or a new account that joined another, and the link by which it joined. */
     public record Arrival(long window, String label, long size, Link link) {}
 
     /** An account and the smallest id in its component. */

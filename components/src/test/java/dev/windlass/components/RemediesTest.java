@@ -41,7 +41,7 @@ class RemediesTest {
     @Test
     void aHubBurdensNoWorkerOfContraction() {
         assertThat(busiestOverMedian("contraction", new Contraction())).isLessThan(1.5);
-        assertThat(busiestOverMedian("contraction without holding", Contraction.withoutHubRemedy()))
+        assertThat(busiestOverMedian("contraction without local trees", Contraction.withoutHubRemedy()))
                 .isGreaterThan(1.5);
     }
 

@@ -3,13 +3,13 @@ package dev.windlass.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class StoredFormatsIT {
     private static final Path RESOURCES = Launch.LAUNCHER.resolveSibling("server/src/test/resources");
-    private static final Set<String> WITHOUT_EARLIEST_LINKS = Set.of("0.1.0.tar.gz", "0.2.0.tar.gz");
 
     static List<Path> samples() throws IOException {
         return DurableFiles.list(RESOURCES.resolve("stored"));
@@ -44,9 +43,7 @@ class StoredFormatsIT {
             checkLists(cluster);
             assertThat(cluster.get(0, "/v1/tokens").text()).contains("{\"name\":\"analyst\",\"roles\":[\"read\"]");
             checkOpenWindow(cluster);
-            checkClaimsAboutTime(
-                    cluster,
-                    !WITHOUT_EARLIEST_LINKS.contains(sample.getFileName().toString()));
+            checkClaimsAboutTime(cluster);
         }
     }
 
@@ -63,7 +60,7 @@ class StoredFormatsIT {
             checkLists(cluster);
             cluster.send(0, "6", "30,31,300001\n");
             checkOpenWindow(cluster);
-            checkClaimsAboutTime(cluster, true);
+            checkClaimsAboutTime(cluster);
         }
     }
 
@@ -108,11 +105,15 @@ class StoredFormatsIT {
                 .containsExactly("300000", "180000", "1000", "240001", "240000");
     }
 
-    /** Early releases kept whichever link of a pair came first. Window 5 is published by this release. */
-    private static void checkClaimsAboutTime(RunningCluster cluster, boolean keptEarliest) {
-        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").text()).contains("\"earliest\":" + keptEarliest);
-        assertThat(cluster.get(0, "/v1/components/3/history").text())
-                .contains("\"more\":false,\"earliest\":" + keptEarliest);
+    /** The samples' releases did not keep the links that joined. Window 5 is published by this release. */
+    private static void checkClaimsAboutTime(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").text()).contains("\"earliest\":false");
+        Caller.Answer history = cluster.get(0, "/v1/components/3/history");
+        assertThat(history.text()).contains("\"more\":false,\"earliest\":false");
+        assertThat(history.json().findValuesAsString("time"))
+                .containsExactly("300000", "240001", "240000", "180000", "1000");
+        assertThat(cluster.get(0, "/v1/components/3/history?limit=1").text())
+                .contains("\"more\":true,\"earliest\":true");
         assertThat(cluster.get(0, "/v1/path?from=30&to=31").text()).contains("\"earliest\":true");
         assertThat(cluster.get(0, "/v1/components/30/history").text()).contains("\"earliest\":true");
     }

@@ -34,11 +34,12 @@ public final class Audit {
         try (Oracle oracle = new Oracle(plan.traffic())) {
             Plan.Window last = null;
             Digest digest = null;
-            RingJudge rings = new RingJudge(plan, oracle, new FirstTimes(plan, claims));
+            CitedLinks cited = new CitedLinks(plan, claims);
+            RingJudge rings = new RingJudge(plan, oracle, cited);
             for (Claim claim : claims) {
                 while (!unread.isEmpty() && unread.element().number() <= claim.window()) {
                     last = unread.remove();
-                    oracle.add(last.traffic());
+                    cited.replay(last, oracle);
                     digest = null;
                 }
                 switch (claim) {

@@ -37,20 +37,26 @@ final class Oracle implements AutoCloseable {
         cells = arena.allocate(JAVA_LONG, indexLimit);
     }
 
-    void add(TrafficWindow window) {
+    /** Adds a window's links from one position up to another. */
+    void add(TrafficWindow window, int from, int to) {
         indexesInUse = window.indexLimit();
         largestSizes = List.of();
-        for (int position = 0; position < window.links(); position++) {
-            long link = window.link(position);
-            long src = admitAndFindRoot(Link.src(link));
-            long dst = admitAndFindRoot(Link.dst(link));
-            if (src != dst) {
-                long survivor = ids.id(src) < ids.id(dst) ? src : dst;
-                set(survivor, cell(src) + cell(dst));
-                set(src ^ dst ^ survivor, survivor + 1);
-                components--;
-            }
+        for (int position = from; position < to; position++) {
+            add(window.link(position));
         }
+    }
+
+    /** Adds one more link of the window that was added last, and tells whether its ends were apart until then. */
+    boolean add(long link) {
+        long src = admitAndFindRoot(Link.src(link));
+        long dst = admitAndFindRoot(Link.dst(link));
+        if (src != dst) {
+            long survivor = ids.id(src) < ids.id(dst) ? src : dst;
+            set(survivor, cell(src) + cell(dst));
+            set(src ^ dst ^ survivor, survivor + 1);
+            components--;
+        }
+        return src != dst;
     }
 
     long accounts() {

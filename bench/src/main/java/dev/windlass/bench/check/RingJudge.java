@@ -1,8 +1,6 @@
 package dev.windlass.bench.check;
 
 import static dev.windlass.bench.check.Audit.expect;
-import static dev.windlass.traffic.Link.dst;
-import static dev.windlass.traffic.Link.src;
 
 import dev.windlass.bench.load.Plan;
 import dev.windlass.client.Link;
@@ -10,10 +8,9 @@ import dev.windlass.client.WindowReader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Judges what was said about rings, against an oracle that has reached the claim's window. */
-record RingJudge(Plan plan, Oracle oracle, FirstTimes firstTimes) {
+record RingJudge(Plan plan, Oracle oracle, CitedLinks cited) {
     void judge(Claim.Members claim) {
         WindowReader.Members page = claim.page();
         expectRing(claim, claim.account(), page.label(), page.size());
@@ -59,8 +56,8 @@ record RingJudge(Plan plan, Oracle oracle, FirstTimes firstTimes) {
                 claim.path().connected());
         String at = claim.from();
         for (Link link : claim.links()) {
-            expect(claim, "fact that " + link + " was sent", wasSent(link, claim.window()), true);
-            expect(claim, "earliest time of the pair of " + link, firstTimes.of(link), link.time());
+            expect(claim, "fact that " + link + " was sent", cited.wasSent(link), true);
+            expect(claim, "fact that " + link + " joined its ends", cited.hasJoined(link), true);
             expect(
                     claim,
                     "account that " + link + " leads on from",
@@ -75,21 +72,5 @@ record RingJudge(Plan plan, Oracle oracle, FirstTimes firstTimes) {
         long id = plan.spelling().parse(account);
         expect(claim, "size of the component of " + account, oracle.size(id), size);
         expect(claim, "label of " + account, plan.spelling().spell(oracle.label(id)), label);
-    }
-
-    /** A link's time tells its window, and its position to within the links of one millisecond. */
-    private boolean wasSent(Link link, long byWindow) {
-        return plan.windows().stream()
-                .filter(window -> window.number() <= byWindow && window.number() == link.time() / plan.windowMs())
-                .anyMatch(window -> IntStream.range(
-                                positionAt(window, link.time()), positionAt(window, link.time() + 1))
-                        .mapToLong(window.traffic()::link)
-                        .anyMatch(sent -> plan.account(src(sent)).equals(link.src())
-                                && plan.account(dst(sent)).equals(link.dst())));
-    }
-
-    private int positionAt(Plan.Window window, long timeMs) {
-        return (int)
-                Math.ceilDiv((timeMs - plan.startMs(window)) * window.traffic().links(), plan.windowMs());
     }
 }

@@ -19,15 +19,7 @@ class RingJudgeTest {
 
     @Test
     void aPathMustCiteTheEarliestLinkOfAPairEitherWayRound() {
-        Plan.Window window = PLAN.windows().getFirst();
-        List<Link> sent = IntStream.range(0, window.traffic().links())
-                .mapToObj(position -> new Link(
-                        PLAN.account(src(window.traffic().link(position))),
-                        PLAN.account(dst(window.traffic().link(position))),
-                        PLAN.timeMs(window, position),
-                        null))
-                .filter(link -> !link.src().equals(link.dst()))
-                .toList();
+        List<Link> sent = sent();
         Link answer = sent.stream()
                 .filter(link -> sent.stream()
                         .anyMatch(other -> other.time() < link.time()
@@ -39,7 +31,42 @@ class RingJudgeTest {
         assertThat(judgePathOf(sent.getFirst())).startsWith("exact");
         assertThatThrownBy(() -> judgePathOf(answer))
                 .isInstanceOf(WrongAnswer.class)
-                .hasMessageContaining("earliest time");
+                .hasMessageContaining("joined its ends");
+    }
+
+    @Test
+    void aPathMustNotCiteTheOnlyLinkOfAPairThatOtherLinksHadJoined() {
+        List<Link> sent = sent();
+        Link closesATriangle = sent.stream()
+                .filter(link -> !neighboursBefore(link.time(), link.src(), sent).contains(link.dst()))
+                .filter(link -> neighboursBefore(link.time(), link.src(), sent).stream()
+                        .anyMatch(neighboursBefore(link.time(), link.dst(), sent)::contains))
+                .findFirst()
+                .orElseThrow();
+
+        assertThatThrownBy(() -> judgePathOf(closesATriangle))
+                .isInstanceOf(WrongAnswer.class)
+                .hasMessageContaining("joined its ends");
+    }
+
+    private static List<String> neighboursBefore(long timeMs, String account, List<Link> links) {
+        return links.stream()
+                .filter(link -> link.time() < timeMs
+                        && (link.src().equals(account) || link.dst().equals(account)))
+                .map(link -> link.src().equals(account) ? link.dst() : link.src())
+                .toList();
+    }
+
+    private static List<Link> sent() {
+        Plan.Window window = PLAN.windows().getFirst();
+        return IntStream.range(0, window.traffic().links())
+                .mapToObj(position -> new Link(
+                        PLAN.account(src(window.traffic().link(position))),
+                        PLAN.account(dst(window.traffic().link(position))),
+                        PLAN.timeMs(window, position),
+                        null))
+                .filter(link -> !link.src().equals(link.dst()))
+                .toList();
     }
 
     private static String judgePathOf(Link link) {

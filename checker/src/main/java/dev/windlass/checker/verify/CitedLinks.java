@@ -1,40 +1,70 @@
 package dev.windlass.checker.verify;
 
 import dev.windlass.checker.history.Result;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.IntStream;
 
-/** The links that paths and histories cite, and what the replay has shown of them so far. */
+/**
+ * The links that paths and histories cite, and what the replay has shown of them so far.
+ *
+ * <p>Links are replayed in order of time, and of those with one time the cited ones come first. If each of those joins two components, then
+ * one rule for ties explains all that was cited, in every read. The check need not know the rule.
+ */
 final class CitedLinks {
-    private final LongSet hashesNotReplayed = new LongOpenHashSet();
-    private final Long2LongMap earliestMsByPair = new Long2LongOpenHashMap();
+    private final LongSet cited = new LongOpenHashSet();
+    private final LongSet accepted = new LongOpenHashSet();
+    private final LongSet joined = new LongOpenHashSet();
+
+    // The links of the window that is being replayed.
+    private final IntArrayList srcs = new IntArrayList();
+    private final IntArrayList dsts = new IntArrayList();
+    private final LongArrayList timesMs = new LongArrayList();
+    private final LongArrayList hashes = new LongArrayList();
 
     /** Comes before the replay. */
     void cite(Result.Hop link) {
-        hashesNotReplayed.add(link.hash());
-        earliestMsByPair.put(pair(link.src(), link.dst()), Long.MAX_VALUE);
+        cited.add(link.hash());
     }
 
-    void replay(int src, int dst, long timeMs, long hash) {
-        hashesNotReplayed.remove(hash);
-        long pair = pair(src, dst);
-        if (timeMs < earliestMsByPair.getOrDefault(pair, Long.MIN_VALUE)) {
-            earliestMsByPair.put(pair, timeMs);
+    /** Takes a link of the next window, in any order. */
+    void add(int src, int dst, long timeMs, long hash) {
+        srcs.add(src);
+        dsts.add(dst);
+        timesMs.add(timeMs);
+        hashes.add(hash);
+    }
+
+    /** Adds the window's links to the components. */
+    void replayInto(Components truth) {
+        int[] order = IntStream.range(0, hashes.size()).toArray();
+        long[] keys = IntStream.of(order)
+                .mapToLong(link -> 2 * timesMs.getLong(link) + (cited.contains(hashes.getLong(link)) ? 0 : 1))
+                .toArray();
+        LongArrays.radixSortIndirect(order, keys, false);
+        for (int link : order) {
+            boolean joins = truth.link(srcs.getInt(link), dsts.getInt(link));
+            if (keys[link] % 2 == 0) {
+                accepted.add(hashes.getLong(link));
+                if (joins) {
+                    joined.add(hashes.getLong(link));
+                }
+            }
         }
+        srcs.clear();
+        dsts.clear();
+        timesMs.clear();
+        hashes.clear();
     }
 
     boolean wasAccepted(Result.Hop link) {
-        return !hashesNotReplayed.contains(link.hash());
+        return accepted.contains(link.hash());
     }
 
-    /** Returns the earliest time of a cited link's pair, either way round. */
-    long earliestMs(Result.Hop link) {
-        return earliestMsByPair.get(pair(link.src(), link.dst()));
-    }
-
-    private static long pair(int src, int dst) {
-        return (long) Math.min(src, dst) << Integer.SIZE | Integer.toUnsignedLong(Math.max(src, dst));
+    boolean hasJoined(Result.Hop link) {
+        return joined.contains(link.hash());
     }
 }

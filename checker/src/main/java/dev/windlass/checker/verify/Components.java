@@ -35,13 +35,14 @@ final class Components {
         newAccounts.clear();
     }
 
-    void link(int src, int dst) {
+    /** Adds a link, and tells whether its ends were apart until then. */
+    boolean link(int src, int dst) {
         see(src);
         see(dst);
         int a = root(src);
         int b = root(dst);
         if (a == b) {
-            return;
+            return false;
         }
         int winner = size[a] >= size[b] ? a : b;
         int former = Math.max(retire(a), retire(b));
@@ -51,6 +52,7 @@ final class Components {
         label[winner] = Accounts.smaller(label[a], label[b]);
         memberHashes[winner] = memberHashes[a] + memberHashes[b];
         enter(winner, former);
+        return true;
     }
 
     long accounts() {

@@ -88,11 +88,11 @@ final class ContentChecks {
         linkHashes = 0;
         ledger.replay(window, (src, dst, timeMs, kind) -> {
             long hash = Digest.link(src, dst, timeMs, kind);
-            truth.link(src, dst);
-            citedLinks.replay(src, dst, timeMs, hash);
+            citedLinks.add(src, dst, timeMs, hash);
             linkCount++;
             linkHashes += hash;
         });
+        citedLinks.replayInto(truth);
     }
 
     private void check(Event.Read read, long window, Ledger ledger) {
@@ -212,13 +212,8 @@ final class ContentChecks {
     private void checkCited(Event.Read read, Result.Hop link) {
         if (!citedLinks.wasAccepted(link)) {
             violations.add(Promise.EXACT_LINKS, link + " was not accepted by then: " + OrderChecks.describe(read));
-        } else {
-            expect(
-                    Promise.EXACT_LINKS,
-                    read,
-                    "earliest time of the pair of " + link,
-                    link.timeMs(),
-                    citedLinks.earliestMs(link));
+        } else if (!citedLinks.hasJoined(link)) {
+            violations.add(Promise.EXACT_LINKS, link + " did not join its ends: " + OrderChecks.describe(read));
         }
     }
 

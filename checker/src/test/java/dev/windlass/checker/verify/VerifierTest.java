@@ -25,12 +25,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,6 +211,31 @@ class VerifierTest {
 
         assertThat(brokenBy(ReadKind.PATH, new Result.Path(later.src(), later.dst(), true, List.of(later))))
                 .contains(Promise.EXACT_LINKS);
+    }
+
+    @Test
+    void catchesTheFirstLinkOfAPairThatEarlierLinksOfItsWindowHadJoined() {
+        Map<Long, List<Result.Hop>> accepted = ModelCluster.accepted(1, Clock.WALL);
+        Components before = new Components();
+        Components soFar = new Components();
+        LongStream.range(ModelCluster.FIRST, BUGGY)
+                .mapToObj(window -> accepted.getOrDefault(window, List.of()))
+                .flatMap(List::stream)
+                .forEach(link -> Stream.of(before, soFar).forEach(each -> each.link(link.src(), link.dst())));
+        Set<Set<Integer>> pairs = new HashSet<>();
+        List<Result.Hop> onCycles = new ArrayList<>();
+        accepted.get(BUGGY).stream()
+                .sorted(Comparator.comparingLong(Result.Hop::timeMs))
+                .filter(link -> link.src() != link.dst() && pairs.add(Set.of(link.src(), link.dst())))
+                .forEachOrdered(link -> {
+                    if (!soFar.link(link.src(), link.dst()) && !before.isSeen(link.src())) {
+                        onCycles.add(link);
+                    }
+                });
+        Result.Hop late = onCycles.getLast();
+
+        assertThat(brokenBy(ReadKind.PATH, new Result.Path(late.src(), late.dst(), true, List.of(late))))
+                .containsExactly(Promise.EXACT_LINKS);
     }
 
     @Test

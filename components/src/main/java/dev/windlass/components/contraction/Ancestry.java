@@ -2,6 +2,7 @@ package dev.windlass.components.contraction;
 
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
+import dev.windlass.components.contraction.store.Handle;
 
 /** What one partition has learned of which accounts are above which. The accounts are <em>nodes</em>, numbered from 0. */
 final class Ancestry {

@@ -6,7 +6,10 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.contraction.store.OldHooks;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.RingReader;
@@ -19,28 +22,25 @@ public final class Contraction implements Job {
     /** About one partition's share of a full-size window, so the solver is never much busier than the others. */
     private static final int REMAINDER_EDGES = 16_384;
 
-    /** A root with more edges than this in one partition gets only the best. The rest wait to hear where it was hooked. */
-    private static final int MAX_PROPOSALS_FOR_A_ROOT = 3;
-
     private final int remainderEdges;
-    private final int maxProposals;
+    private final EdgeRouter router;
 
     public Contraction() {
         this(REMAINDER_EDGES);
     }
 
     Contraction(int remainderEdges) {
-        this(remainderEdges, MAX_PROPOSALS_FOR_A_ROOT);
+        this(remainderEdges, EdgeRouter.THROUGH_TREE);
     }
 
-    private Contraction(int remainderEdges, int maxProposals) {
+    private Contraction(int remainderEdges, EdgeRouter router) {
         this.remainderEdges = remainderEdges;
-        this.maxProposals = maxProposals;
+        this.router = router;
     }
 
     /** Returns the job without its remedy for hubs, to show what that is worth. */
     public static Contraction withoutHubRemedy() {
-        return new Contraction(REMAINDER_EDGES, Integer.MAX_VALUE);
+        return new Contraction(REMAINDER_EDGES, EdgeRouter.ONE_BY_ONE);
     }
 
     public static RingReader reader(PublishedWindow window) {
@@ -50,15 +50,15 @@ public final class Contraction implements Job {
     @Override
     public void define(Dataflow flow) {
         flow.declare(Forest.ACCOUNTS, Forest.ARRIVALS, SizeIndex.SIZES, SizeIndex.ENTRIES);
-        flow.declare(MergeLog.MERGES, MergeLog.GROUPS, MergeLog.FORMER_RINGS, Corrections.LINKS);
-        flow.declare(Intake.QUESTIONS, Intake.ANSWERS, EdgeRouter.QUESTIONS, EdgeRouter.ANSWERS, Hooks.PROPOSALS);
+        flow.declare(Joins.ARCHIVE, MergeLog.GROUPS, MergeLog.FORMER_RINGS, MainParts.TAKEOVERS);
+        flow.declare(OldHooks.ARCHIVE, Corrections.LINKS);
+        flow.declare(Intake.QUESTIONS, Intake.ANSWERS, Hooks.PROPOSALS);
         flow.declare(PointerJumping.QUESTIONS, PointerJumping.ANSWERS, Attachment.GROUPS);
-        flow.declare(Remainder.TRACES, Solver.EDGES, Solver.REPORTS, Solver.SOLUTIONS);
-        flow.declare(Corrector.HOOKS, Corrector.RIVALS);
-        flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED);
+        flow.declare(Remainder.TRACES, Solver.EDGES, Solver.HOOKS, Solver.REPORTS, Solver.SOLUTIONS);
+        flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED, Horizon.LATEST_TIME);
         ForestReader.declareQueries(flow);
         flow.source(Link.FORMAT)
                 .window()
-                .iterateIncrementally(context -> new ContractionLoop(context, remainderEdges, maxProposals));
+                .iterateIncrementally(context -> new ContractionLoop(context, remainderEdges, router));
     }
 }

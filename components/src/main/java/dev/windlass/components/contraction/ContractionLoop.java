@@ -9,6 +9,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.SizeIndex;
 
 /**
@@ -16,15 +17,18 @@ import dev.windlass.components.contraction.store.SizeIndex;
  *
  * <ol>
  *   <li>The {@link Intake} turns links into edges between accounts at or near the roots that earlier passes left.
- *   <li>While many edges are open, the {@link EdgeRouter} sends each to its lower end. A root {@linkplain Hooks hooks}
- *       itself by the best one. Any other edge goes on from above that end, until its ends meet.
+ *   <li>While many edges are open, the {@link EdgeRouter} sends each to its lower end. That {@linkplain Hooks hooks}
+ *       itself by the earliest. Any other edge goes on from above that end, until its ends meet.
  *   <li>Once few are left, they are the {@link Remainder}, and one partition is their {@link Solver}.
  *   <li>All the while, {@link PointerJumping} keeps each hook pointing at the top of its tree.
- *   <li>{@link Attachment} stores the result, and the {@link Corrector} the links that were earlier than those of the hooks.
+ *   <li>{@link Attachment} stores the result.
  * </ol>
+ *
+ * <p>So there are two forests over the same accounts. Parents lead to the label, and are written once. Hooks hold the links that
+ * joined, and a later pass of their window may replace them.
  */
 final class ContractionLoop implements Loop {
-    /** Edges that are held or proposed: not yet dropped, used for a hook or handed to the solver. It never rises. */
+    /** Edges that are proposed: not yet dropped, used for a hook or handed to the solver. It never rises. */
     static final Aggregate OPEN_EDGES = Aggregate.sum("open-edges");
 
     /** Partitions whose messages may yet lead to a hook or to a question. */
@@ -39,28 +43,28 @@ final class ContractionLoop implements Loop {
     private final Rows entered;
 
     private final Intake intake;
+    private final Horizon horizon;
     private final EdgeRouter router;
     private final PointerJumping jumping;
     private final Hooks hooks;
     private final Remainder remainder;
     private final Solver solver;
     private final Attachment attachment;
-    private final Corrector corrector;
 
-    ContractionLoop(LoopContext context, int remainderEdges, int maxProposals) {
+    ContractionLoop(LoopContext context, int remainderEdges, EdgeRouter router) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
         this.remainderEdges = remainderEdges;
-        entered = context.rows("entered-v3", 1);
+        entered = context.rows("entered-v4", 1);
         intake = new Intake(context);
-        router = new EdgeRouter(context, maxProposals);
+        this.router = router;
+        horizon = new Horizon(context);
         jumping = new PointerJumping(context);
         hooks = new Hooks(context, jumping);
         remainder = new Remainder(context, hooks);
         solver = new Solver(context);
-        attachment = new Attachment(context);
-        corrector = new Corrector(context);
+        attachment = new Attachment(context, horizon);
     }
 
     @Override
@@ -80,15 +84,18 @@ final class ContractionLoop implements Loop {
         if (entered.isEmpty()) {
             throw new IllegalStateException("Another release saved this loop, so the window has to start again");
         }
+        Rows toTrace = new Rows(1);
         if (step.number() == ANSWERING) {
+            horizon.learn(step);
             // A small pass goes to the solver whole, so its traces need not wait for the edges.
-            intake.answer(step, isFewLeft(step) ? handle -> remainder.trace(step, handle) : _ -> {});
+            intake.answer(step, isFewLeft(step), toTrace);
+            remainder.trace(step, toTrace);
             step.contribute(OPEN_EDGES, intake.waiting());
             return;
         }
         jumping.receive(step);
-        boolean unsettled = step.aggregated(OPEN_EDGES) > 0 && moveEdges(step);
-        remainder.continueTraces(step);
+        boolean unsettled = step.aggregated(OPEN_EDGES) > 0 && moveEdges(step, toTrace);
+        remainder.trace(step, toTrace);
         unsettled |= solver.advance(step);
         Solver.acceptSolutions(step, hooks);
         unsettled |= hooks.answerJumps(step);
@@ -96,39 +103,35 @@ final class ContractionLoop implements Loop {
         step.contribute(UNSETTLED, unsettled ? 1 : 0);
         attachOnceSettled(step);
         attachment.collect(step);
-        corrector.collect(step);
     }
 
     @Override
     public void finish(Finish finish) {
-        attachment.finish(finish);
-        corrector.finish(finish);
+        attachment.finish(finish, hooks);
+        horizon.finish(finish);
         finish.publish(LabelQueries.ACCOUNTS, finish.table(Forest.ACCOUNTS).size());
         finish.publish(LabelQueries.COMPONENTS, SizeIndex.countRoots(finish.table(SizeIndex.SIZES)));
     }
 
-    /** Tells whether this partition has sent or kept any edges. */
-    private boolean moveEdges(Superstep step) {
+    /** Tells whether this partition has sent any edges. */
+    private boolean moveEdges(Superstep step, Rows toTrace) {
         Rows edges = new Rows(Edge.WIDTH);
         intake.addEdges(step, edges);
-        router.release(step, edges);
         hooks.acceptProposals(step, edges);
         if (!isFewLeft(step)) {
-            EdgeRouter.answer(step, hooks);
             int open = router.propose(step, edges);
             step.contribute(OPEN_EDGES, open);
             return open > 0;
         }
-        router.releaseAll(edges);
         remainder.handOver(step, edges);
         if (step.number() > FIRST_WITH_EDGES) {
-            remainder.traceEnds(step, edges);
+            Remainder.addEnds(edges, toTrace);
         }
         return !edges.isEmpty();
     }
 
     private void attachOnceSettled(Superstep step) {
-        if (hooks.size() == 0) {
+        if (hooks.unattached() == 0) {
             return;
         }
         if (step.aggregated(UNSETTLED) == 0 || jumping.knowsAllSurvivors()) {

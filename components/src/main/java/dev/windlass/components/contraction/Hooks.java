@@ -4,92 +4,143 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
-import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.contraction.store.ForestWriter;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.Joins;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * The roots of one partition that this pass has hooked under other accounts, numbered from 0. A root is hooked once, by
- * one edge, so the links of those edges form a spanning forest.
+ * One partition's share of a window's hooks, as far as this pass has met them. Across all partitions they are one {@link JoinTree},
+ * whose nodes are the previous window's roots and the new accounts, and whose edges move as messages.
+ *
+ * <p>A hook of an earlier window is before every edge, so an edge passes such an account on the way to its parent. A hook of this
+ * window stays only until an earlier edge displaces it. The account is then still joined to its parent, so labels do not notice.
  */
 final class Hooks {
     /** An {@link Edge} on its way to the lower of its two ends, which is its near one. */
     static final Channel PROPOSALS = Channel.byAddress("proposals", Edge.WIDTH);
 
-    /** The best handle that has been proposed to a root. */
-    private static final int BEST = 1;
+    static final int NONE = -1;
 
-    /** A hooked root's target in {@link #jumping}, plus one. */
+    /** The row of an account's hook in {@link #edges}, plus one. */
+    private static final int EDGE = 1;
+
+    /** For a root that this pass has hooked: its first target in {@link #jumping}, plus one. */
     private static final int TARGET = 2;
 
-    /** The latest row of {@link #waiters} for a root that is not hooked, plus one. */
+    /** For a root that is not hooked: its latest row of {@link #waiters}, plus one. */
     private static final int WAITER = 3;
 
-    private static final int PASSED_ON = -1;
-
-    private final long window;
-    private final int pass;
+    private final int partition;
     private final PointerJumping jumping;
 
-    /** The roots that have had a proposal and the accounts that have had a question, by slot. */
-    private final KeyedRows roots;
+    /** The accounts that have had a proposal, a question or a trace, by slot. */
+    private final KeyedRows accounts;
+
+    /** Hooks, also those that have been displaced. The near end is the account's true handle. */
+    private final Rows edges;
 
     /** Where to answer a question about a root once it is hooked, and the previous such row plus one. */
     private final Rows waiters;
 
-    /** For each hook that is not stored yet, its record and its target. */
-    private final Rows merges;
+    /** The rows of {@link #accounts} of the roots that are hooked, and not attached yet. */
+    private final Rows unattached;
 
-    private final Rows targets;
+    /** The row of {@link #accounts} and of {@link #edges} for each hook that has displaced that of an attached account. */
+    private final Rows replacements;
+
     private boolean sentUnsettledAnswer;
 
     Hooks(LoopContext context, PointerJumping jumping) {
-        window = context.window();
-        pass = context.pass();
+        partition = context.partition();
         this.jumping = jumping;
-        roots = context.keyedRows("roots", 4);
+        accounts = context.keyedRows("hooked-accounts", WAITER + 1);
+        edges = context.rows("hooks", Edge.WIDTH);
         waiters = context.rows("waiters", 2);
-        merges = context.rows("merges", MergeLog.MERGES.width());
-        targets = context.rows("targets", 1);
+        unattached = context.rows("unattached", 1);
+        replacements = context.rows("replacements", 2);
     }
 
-    /** Returns the handle of an account higher in the same tree, or the account's true handle if there is none. */
-    long above(TableView accounts, long address) {
-        int root = roots.find(Keys.addressIndex(address));
-        return root != KeyedRows.ABSENT && isHooked(root) ? pointer(root) : Handle.storedAbove(accounts, address);
-    }
-
-    /** Hooks each root by the best proposal that outranks it. All other edges go on from above their near end. */
+    /** Leaves each account with the earliest edge that leads up from it. All other edges go on from above their near end. */
     void acceptProposals(Superstep step, Rows passedOn) {
-        TableView accounts = step.table(Forest.ACCOUNTS);
-        List<Rows> batches = new ArrayList<>();
-        int count = 0;
-        for (Rows proposals : step.inbox(PROPOSALS)) {
-            batches.add(proposals);
-            count += proposals.size();
-        }
-        roots.reserve(count);
-        List<int[]> candidates = new ArrayList<>();
-        for (Rows proposals : batches) {
-            candidates.add(consider(proposals, Handle.storedAbove(accounts, proposals), passedOn));
-        }
-        merges.reserve(count);
-        jumping.reserve(count);
+        TableView forest = step.table(Forest.ACCOUNTS);
+        long horizon = Horizon.of(step);
+        int firstHook = Joins.firstOfWindow(step);
         Outbox askers = step.outbox(PointerJumping.ANSWERS);
-        for (int batch = 0; batch < batches.size(); batch++) {
-            choose(batches.get(batch), candidates.get(batch), step.number(), passedOn, askers);
+        List<Rows> batches = new ArrayList<>();
+        step.inbox(PROPOSALS).forEach(batches::add);
+        reserve(batches.stream().mapToInt(Rows::size).sum());
+        Rows early = new Rows(Edge.WIDTH);
+        for (Rows proposals : batches) {
+            long[] aboves = Handle.storedAbove(forest, proposals);
+            for (int row = 0; row < aboves.length; row++) {
+                long near = proposals.get(row, Edge.NEAR);
+                if (Handle.isSameAccount(aboves[row], near)) {
+                    offer(aboves[row], proposals, row, passedOn, askers);
+                } else if (proposals.get(row, Edge.TIME) > horizon
+                        || Forest.hook(forest, Keys.addressIndex(near)) < firstHook) {
+                    passOn(aboves[row], proposals, row, passedOn);
+                } else {
+                    early.addCopy(proposals, row);
+                }
+            }
+        }
+        load(step, early);
+        for (int row = 0; row < early.size(); row++) {
+            offer(edges.get(find(early.get(row, Edge.NEAR)), Edge.NEAR), early, row, passedOn, askers);
         }
     }
 
-    /** Hooks a root by an edge that the solver chose. */
-    void add(Rows edges, int row, long order, long survivor, Outbox askers) {
-        hook(roots.insert(Keys.addressIndex(edges.get(row, Edge.NEAR))), edges, row, order, survivor, askers);
+    /** Reads the hooks that earlier passes over this window stored for the accounts in field 0 of some rows. */
+    void load(LoopPhase phase, Rows addresses) {
+        if (addresses.isEmpty()) {
+            return;
+        }
+        TableView forest = phase.table(Forest.ACCOUNTS);
+        int firstHook = Joins.firstOfWindow(phase);
+        int[] stored = new int[addresses.size()];
+        int count = 0;
+        for (int row = 0; row < stored.length; row++) {
+            int slot = Keys.addressIndex(addresses.get(row, 0));
+            if (!Forest.isRoot(forest, slot) && Forest.hook(forest, slot) >= firstHook) {
+                int account = accounts.insert(slot);
+                if (edgeOf(account) == NONE) {
+                    // Any edge will do until the real one is read: it keeps the account from being listed twice.
+                    accounts.set(account, EDGE, 1);
+                    stored[count++] = Forest.hook(forest, slot);
+                }
+            }
+        }
+        Arrays.sort(stored, 0, count);
+        int firstLoaded = edges.size();
+        Joins.addEdges(phase, partition, Arrays.copyOf(stored, count), edges);
+        for (int edge = firstLoaded; edge < edges.size(); edge++) {
+            accounts.set(accounts.find(Keys.addressIndex(edges.get(edge, Edge.NEAR))), EDGE, edge + 1L);
+        }
+    }
+
+    /** Returns the row of {@link #edges()} with an account's hook, or {@link #NONE} if it has none in this window that is loaded. */
+    int find(long address) {
+        int account = accounts.find(Keys.addressIndex(address));
+        return account == KeyedRows.ABSENT ? NONE : edgeOf(account);
+    }
+
+    Rows edges() {
+        return edges;
+    }
+
+    /** Gives an account the hook that the solver chose, whose near end is {@code handle}. */
+    void accept(long handle, Rows solutions, int row, long survivor, Outbox askers) {
+        hook(accounts.insert(Keys.addressIndex(handle)), handle, solutions, row, survivor, askers);
     }
 
     /**
@@ -97,109 +148,111 @@ final class Hooks {
      * answer that is not a survivor.
      */
     boolean answerJumps(Superstep step) {
-        TableView accounts = step.table(Forest.ACCOUNTS);
+        TableView forest = step.table(Forest.ACCOUNTS);
         Outbox askers = step.outbox(PointerJumping.ANSWERS);
         for (Rows questions : step.inbox(PointerJumping.QUESTIONS)) {
-            answerOrKeep(questions, Handle.storedAbove(accounts, questions), askers);
+            answerOrKeep(questions, Handle.storedAbove(forest, questions), askers);
         }
         boolean unsettled = sentUnsettledAnswer;
         sentUnsettledAnswer = false;
         return unsettled;
     }
 
-    /** Returns how many hooks have yet to be stored. */
-    int size() {
-        return merges.size();
+    /** Returns how many hooked roots have yet to be attached. They are numbered from 0. */
+    int unattached() {
+        return unattached.size();
     }
 
-    int slot(int hook) {
-        return MergeLog.slot(merges.get(hook, Edge.NEAR));
+    int slot(int root) {
+        return (int) accounts.get(accountOf(root), 0);
     }
 
-    /** Returns the address of the highest account that is known to be above a hook. */
-    long top(int hook) {
-        return Handle.address(jumping.top((int) targets.get(hook, 0)));
+    /** Returns the address of the highest account that is known to be above a hooked root. */
+    long top(int root) {
+        return Handle.address(pointer(accountOf(root)));
     }
 
-    void copyRecord(int hook, Rows out) {
-        out.addCopy(merges, hook);
+    void attach(int root, long survivor, ForestWriter forest) {
+        forest.attach(edges, edgeOf(accountOf(root)), survivor);
     }
 
-    /** Frees the records. The roots stay, because other partitions may still ask about them. */
-    void dropRecords() {
-        merges.clear();
-        targets.clear();
+    /** Comes after all hooked roots have been attached. The hooks stay, because other partitions may still ask about them. */
+    void noteAttached() {
+        unattached.clear();
     }
 
-    /** Returns the root that each proposal may hook, and passes on those that can hook none. */
-    private int[] consider(Rows proposals, long[] storedAbove, Rows passedOn) {
-        int[] candidates = new int[proposals.size()];
-        for (int row = 0; row < candidates.length; row++) {
-            long near = proposals.get(row, Edge.NEAR);
-            long far = proposals.get(row, Edge.FAR);
-            long above = storedAbove[row];
-            if (Handle.isSameAccount(above, near)) {
-                int root = roots.insert(Keys.addressIndex(near));
-                if (isHooked(root)) {
-                    above = pointer(root);
-                } else if (above < far) {
-                    roots.set(root, BEST, Math.max(far, roots.get(root, BEST)));
-                    candidates[row] = root;
-                    continue;
-                }
+    void storeReplacements(ForestWriter forest) {
+        for (int row = 0; row < replacements.size(); row++) {
+            int edge = (int) replacements.get(row, 1);
+            if (edge == edgeOf((int) replacements.get(row, 0))) {
+                forest.rehook(edges, edge);
             }
-            passOn(above, proposals, row, passedOn);
-            candidates[row] = PASSED_ON;
         }
-        return candidates;
     }
 
-    private void choose(Rows proposals, int[] candidates, long order, Rows passedOn, Outbox askers) {
-        for (int row = 0; row < candidates.length; row++) {
-            int root = candidates[row];
-            if (root == PASSED_ON) {
-                continue;
+    private void reserve(int proposals) {
+        accounts.reserve(proposals);
+        edges.reserve(proposals);
+        jumping.reserve(proposals);
+    }
+
+    /** Takes one step of {@link JoinTree#add}, at the account whose true handle is given. */
+    private void offer(long handle, Rows proposals, int row, Rows passedOn, Outbox askers) {
+        int account = accounts.insert(Keys.addressIndex(handle));
+        int held = edgeOf(account);
+        long far = proposals.get(row, Edge.FAR);
+        int order = held == NONE ? -1 : Edge.compare(proposals, row, edges, held);
+        if (order > 0) {
+            passOn(edges.get(held, Edge.FAR), proposals, row, passedOn);
+        } else if (order < 0 && Handle.priority(handle) > Handle.priority(far)) {
+            // The sender had understated this end's rank.
+            passOn(handle, proposals, row, passedOn);
+        } else if (order < 0) {
+            hook(account, handle, proposals, row, far, askers);
+            if (held != NONE) {
+                passOn(far, edges, held, passedOn);
             }
-            long best = roots.get(root, BEST);
-            if (best == proposals.get(row, Edge.FAR) && !isHooked(root)) {
-                hook(root, proposals, row, order, best, askers);
-            } else {
-                passOn(best, proposals, row, passedOn);
+        }
+    }
+
+    /** Adds an edge with a new near end, unless that is its far end too. */
+    private static void passOn(long near, Rows source, int row, Rows out) {
+        long far = source.get(row, Edge.FAR);
+        if (!Handle.isSameAccount(near, far)) {
+            Edge.add(out, near, far, source, row, false);
+        }
+    }
+
+    /** {@code pointer} is where a root that had no hook starts to look for its survivor. */
+    private void hook(int account, long handle, Rows source, int row, long pointer, Outbox askers) {
+        boolean wasHooked = edgeOf(account) != NONE;
+        int edge = Edge.add(edges, handle, source.get(row, Edge.FAR), source, row, false);
+        accounts.set(account, EDGE, edge + 1L);
+        if (wasHooked) {
+            if (!isFollowed(account)) {
+                replacements.add(account, edge);
             }
+            return;
+        }
+        unattached.add(account);
+        int target = jumping.follow(pointer);
+        accounts.set(account, TARGET, target + 1L);
+        for (long waiter = accounts.get(account, WAITER); waiter > 0; waiter = waiters.get((int) waiter - 1, 1)) {
+            answer(askers, waiters.get((int) waiter - 1, 0), jumping.top(target));
         }
     }
 
     private void answerOrKeep(Rows questions, long[] storedAbove, Outbox askers) {
         for (int row = 0; row < storedAbove.length; row++) {
             long address = questions.get(row, 0);
-            int root = roots.insert(Keys.addressIndex(address));
-            long above = isHooked(root) ? pointer(root) : storedAbove[row];
+            long replyTo = questions.get(row, 1);
+            int account = accounts.insert(Keys.addressIndex(address));
+            long above = isFollowed(account) ? pointer(account) : storedAbove[row];
             if (Handle.isSameAccount(above, address)) {
-                roots.set(root, WAITER, waiters.add(questions.get(row, 1), roots.get(root, WAITER)) + 1L);
+                accounts.set(account, WAITER, waiters.add(replyTo, accounts.get(account, WAITER)) + 1L);
             } else {
-                answer(askers, questions.get(row, 1), above);
+                answer(askers, replyTo, above);
             }
-        }
-    }
-
-    /** Adds an edge with a new near end, unless that is its far end too. */
-    static void passOn(long near, Rows proposals, int row, Rows out) {
-        long far = proposals.get(row, Edge.FAR);
-        if (!Handle.isSameAccount(near, far)) {
-            Edge.add(out, near, far, proposals, row, false);
-        }
-    }
-
-    private void hook(int root, Rows edges, int row, long order, long pointer, Outbox askers) {
-        long slotAndOrder = MergeLog.slotAndOrder((int) roots.get(root, 0), pass, order);
-        long hookedUnder = Handle.address(edges.get(row, Edge.FAR)) | MergeLog.CORRECTED_BIT;
-        int merge = Edge.add(merges, slotAndOrder, hookedUnder, edges, row, false);
-        merges.set(merge, MergeLog.WINDOW, window);
-        int target = jumping.follow(pointer);
-        targets.add(target);
-        roots.set(root, TARGET, target + 1L);
-        for (long waiter = roots.get(root, WAITER); waiter > 0; waiter = waiters.get((int) waiter - 1, 1)) {
-            answer(askers, waiters.get((int) waiter - 1, 0), jumping.top(target));
         }
     }
 
@@ -208,11 +261,19 @@ final class Hooks {
         sentUnsettledAnswer |= !Handle.isSurvivor(above);
     }
 
-    private boolean isHooked(int root) {
-        return roots.get(root, TARGET) != 0;
+    private int accountOf(int root) {
+        return (int) unattached.get(root, 0);
     }
 
-    private long pointer(int root) {
-        return jumping.top((int) roots.get(root, TARGET) - 1);
+    private int edgeOf(int account) {
+        return (int) accounts.get(account, EDGE) - 1;
+    }
+
+    private boolean isFollowed(int account) {
+        return accounts.get(account, TARGET) != 0;
+    }
+
+    private long pointer(int account) {
+        return jumping.top((int) accounts.get(account, TARGET) - 1);
     }
 }

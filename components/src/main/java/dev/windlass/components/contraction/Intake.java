@@ -1,7 +1,6 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Channel;
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
@@ -11,51 +10,41 @@ import dev.windlass.api.Table;
 import dev.windlass.components.common.Endpoints;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
-import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 
-/**
- * Turns one partition's links between ids into {@linkplain Edge edges} between handles, and into rivals for the {@link
- * Corrector}, in three supersteps.
- */
+/** Turns one partition's links between ids into {@linkplain Edge edges} between handles, in three supersteps. */
 final class Intake {
     /** An id, and where to answer. */
     static final Channel QUESTIONS = Channel.byKey("questions", 2);
 
-    /** Where the answer goes, the account's address, and the handle of its parent, or of itself if it is a root. */
+    /**
+     * Where the answer goes, the account, and the handle of its parent, or of itself if it is a root. The account is an address, but if
+     * an earlier pass over this window attached it, then it is a handle.
+     */
     static final Channel ANSWERS = Channel.byAddress("answers", 3);
-
-    /** Marks an answer's address if the account may have got its parent in this window. */
-    private static final long NEWLY_ATTACHED = Long.MIN_VALUE;
 
     private static final int ENDS = 0;
     private static final int TIME = 1;
+    private static final int TIE_BREAKER = 2;
 
     private final LoopContext context;
 
     // Only prepare and entry use these two, and no restore comes between those.
     private final Endpoints endpoints;
-    private DisjointSets joined = new DisjointSets();
+    private long latestTime = Long.MIN_VALUE;
 
-    /** The links that no others here had made redundant: their pair of endpoints, their time and their kind. */
+    /** The fields above, and the kind. */
     private final Rows links;
-
-    /** Redundant links in the same form. They join nothing, but one may be the earliest of its pair. */
-    private final Rows spares;
-
-    /** For each pair of endpoints, the lower one first, the row of its earliest spare plus one. */
-    private final KeyedRows earliestSpares;
 
     Intake(LoopContext context) {
         this.context = context;
         endpoints = new Endpoints(context.partition(), QUESTIONS.width());
-        links = context.rows("links", 2);
-        spares = context.rows("spares", 2);
-        earliestSpares = context.keyedRows("earliest-spares", 2);
+        links = context.rows("links", TIE_BREAKER + 1);
     }
 
     void prepare(Rows batch) {
@@ -64,10 +53,10 @@ final class Intake {
         for (int row = 0; row < batch.size(); row++) {
             int src = endpoints.add(batch, row, LinkEnd.SRC);
             int dst = endpoints.add(batch, row, LinkEnd.DST);
-            if (joined.union(src, dst)) {
-                add(links, src, dst, batch, row);
-            } else if (src != dst) {
-                addSpare(src, dst, batch, row);
+            if (src != dst) {
+                latestTime = Math.max(latestTime, LinkRows.time(batch, row));
+                links.add(Endpoints.pair(src, dst), LinkRows.time(batch, row), LinkRows.tieBreaker(batch, row));
+                links.appendBytes(batch.bytes(), LinkRows.kindOffset(batch, row), LinkRows.kindLength(batch, row));
             }
         }
     }
@@ -79,98 +68,67 @@ final class Intake {
 
     void ask(Superstep step) {
         endpoints.ask(step.outbox(QUESTIONS));
-        joined = new DisjointSets();
+        step.contribute(Horizon.LATEST_TIME, latestTime);
     }
 
-    /** Answers the questions, and shows each answer's handle to a listener. */
-    void answer(Superstep step, LongConsumer listener) {
+    /** Answers the questions. In a pass that goes to the solver whole, it also adds where each edge will start to {@code ends}. */
+    void answer(Superstep step, boolean isSmallPass, Rows ends) {
         Table accounts = step.table(Forest.ACCOUNTS);
-        int firstMerge = step.archiveBefore(MergeLog.MERGES).size();
+        int firstHook = Joins.firstOfWindow(step);
         Outbox askers = step.outbox(ANSWERS);
         for (Rows questions : step.inbox(QUESTIONS)) {
-            answer(questions, accounts, firstMerge, askers, listener);
+            int[] slots = accounts.insertKeysOf(questions);
+            for (int row = 0; row < slots.length; row++) {
+                long account = Keys.address(context.partition(), slots[row]);
+                long above = Handle.storedAbove(accounts, account);
+                if (!Handle.isSameAccount(above, account) && Forest.hook(accounts, slots[row]) >= firstHook) {
+                    account = Handle.ofAttached(accounts, account);
+                    // Its trace starts before any link's time is known here, and so takes no short cut.
+                    above = isSmallPass ? account : above;
+                }
+                askers.send(questions.get(row, Endpoints.REPLY_TO), account, above);
+                if (isSmallPass) {
+                    ends.add(above);
+                }
+            }
         }
     }
 
-    /** Adds an edge for each link whose accounts may be in different components, and sends the rivals. */
+    /** Adds an edge for each link whose accounts may have been apart until its time. */
     void addEdges(Superstep step, Rows edges) {
         if (links.isEmpty()) {
             return;
         }
         Answers answers = Answers.in(step);
-        Outbox rivals = step.outbox(Corrector.RIVALS);
+        long horizon = Horizon.of(step);
         edges.reserve(links.size());
         for (int link = 0; link < links.size(); link++) {
-            addEdge(link, answers, edges);
-            sendRival(links, link, answers, rivals);
-        }
-        for (int pair = 0; pair < earliestSpares.size(); pair++) {
-            sendRival(spares, (int) earliestSpares.get(pair, 1) - 1, answers, rivals);
+            addEdge(link, answers, links.get(link, TIME) > horizon, edges);
         }
         links.clear();
-        spares.clear();
-        earliestSpares.clear();
     }
 
-    private void addSpare(int src, int dst, Rows batch, int row) {
-        int pair = earliestSpares.insert(Endpoints.pair(Math.min(src, dst), Math.max(src, dst)));
-        int earliest = (int) earliestSpares.get(pair, 1) - 1;
-        if (earliest < 0 || LinkRows.time(batch, row) < spares.get(earliest, TIME)) {
-            add(spares, src, dst, batch, row);
-            earliestSpares.set(pair, 1, spares.size());
-        }
-    }
-
-    private static void add(Rows out, int src, int dst, Rows batch, int row) {
-        out.add(Endpoints.pair(src, dst), LinkRows.time(batch, row));
-        out.appendBytes(batch.bytes(), LinkRows.kindOffset(batch, row), LinkRows.kindLength(batch, row));
-    }
-
-    private void answer(Rows questions, Table accounts, int firstMerge, Outbox askers, LongConsumer listener) {
-        int[] slots = accounts.insertKeysOf(questions);
-        for (int row = 0; row < slots.length; row++) {
-            long address = Keys.address(context.partition(), slots[row]);
-            long above = Handle.storedAbove(accounts, address);
-            boolean isNewlyAttached =
-                    !Handle.isSameAccount(above, address) && Forest.merge(accounts, slots[row]) >= firstMerge;
-            askers.send(
-                    questions.get(row, Endpoints.REPLY_TO), address | (isNewlyAttached ? NEWLY_ATTACHED : 0), above);
-            listener.accept(above);
-        }
-    }
-
-    private void addEdge(int link, Answers answers, Rows edges) {
+    private void addEdge(int link, Answers answers, boolean isPastHorizon, Rows edges) {
         int src = Endpoints.first(links.get(link, ENDS));
         int dst = Endpoints.second(links.get(link, ENDS));
-        if (!answers.haveOneParent(src, dst)) {
-            int edge = edges.add(
-                    answers.handles[src],
-                    answers.handles[dst],
-                    answers.address(src) | Edge.SRC_BIT,
-                    answers.address(dst));
+        long near = answers.end(src, isPastHorizon);
+        long far = answers.end(dst, isPastHorizon);
+        if (!Handle.isSameAccount(near, far)) {
+            int edge = edges.add(near, far, answers.address(src) | Edge.SRC_BIT, answers.address(dst));
             edges.set(edge, Edge.TIME, links.get(link, TIME));
+            edges.set(edge, Edge.TIE_BREAKER, links.get(link, TIE_BREAKER));
             edges.appendBytes(links.bytes(), links.bytesOffset(link), links.bytesLength(link));
-        }
-    }
-
-    /** A pair that was in one ring before this window has no hook in it. */
-    private static void sendRival(Rows rows, int row, Answers answers, Outbox rivals) {
-        int src = Endpoints.first(rows.get(row, ENDS));
-        int dst = Endpoints.second(rows.get(row, ENDS));
-        if (!answers.hadOneParentBeforeWindow(src, dst)) {
-            Corrector.sendRival(rivals, answers.address(src), answers.address(dst), rows.get(row, TIME));
-            rivals.appendBytes(rows.bytes(), rows.bytesOffset(row), rows.bytesLength(row));
         }
     }
 
     /** What the owners have said, by the number of the endpoint. */
     private static final class Answers {
-        final long[] handles;
         private final long[] accounts;
+        private final long[] aboves;
 
         private Answers(int endpoints) {
-            handles = new long[endpoints];
             accounts = new long[endpoints];
+            aboves = new long[endpoints];
         }
 
         static Answers in(Superstep step) {
@@ -185,19 +143,17 @@ final class Intake {
             return Handle.address(accounts[endpoint]);
         }
 
-        boolean haveOneParent(int src, int dst) {
-            return Handle.isSameAccount(handles[src], handles[dst]);
-        }
-
-        boolean hadOneParentBeforeWindow(int src, int dst) {
-            return haveOneParent(src, dst) && ((accounts[src] | accounts[dst]) & NEWLY_ATTACHED) == 0;
+        /** Returns the highest handle that is known to be joined to an account by links before a given one. */
+        long end(int endpoint, boolean isPastHorizon) {
+            boolean isAttachedInWindow = accounts[endpoint] != address(endpoint);
+            return isAttachedInWindow && !isPastHorizon ? accounts[endpoint] : aboves[endpoint];
         }
 
         private void scatter(Rows batch) {
             for (int row = 0; row < batch.size(); row++) {
                 int endpoint = Keys.addressIndex(batch.get(row, 0));
                 accounts[endpoint] = batch.get(row, 1);
-                handles[endpoint] = batch.get(row, 2);
+                aboves[endpoint] = batch.get(row, 2);
             }
         }
     }

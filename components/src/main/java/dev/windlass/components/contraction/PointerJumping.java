@@ -6,6 +6,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.Handle;
 
 /**
  * Follows the targets of one partition's hooks to the tops of their trees, while those trees are still being joined.

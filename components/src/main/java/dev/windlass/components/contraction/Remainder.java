@@ -10,6 +10,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Handle;
 
 /**
  * Hands a pass's last few edges to the {@link Solver}, which saves the long tail of nearly empty supersteps. Their ends
@@ -22,6 +23,7 @@ final class Remainder {
     private final int partition;
     private final long solver;
     private final Hooks hooks;
+    private final Rows message = new Rows(Solver.EDGES.width());
 
     /** The addresses that this partition has reported, if they are its own, or else has had traced. */
     private final KeyedRows traced;
@@ -33,48 +35,75 @@ final class Remainder {
         traced = context.keyedRows("traced", 1);
     }
 
-    /** Sends edges to the solver. All partitions do so in one superstep, after which no proposal hooks a root. */
+    /** Sends edges to the solver. All partitions do so in one superstep, after which no proposal changes a hook. */
     void handOver(Superstep step, Rows edges) {
-        Rows message = new Rows(Solver.EDGES.width());
         Outbox outbox = step.outbox(Solver.EDGES);
         for (int row = 0; row < edges.size(); row++) {
-            message.truncate(0);
-            Edge.add(message, solver, edges.get(row, Edge.FAR), edges, row, false);
-            message.set(0, Solver.MOVED_NEAR, edges.get(row, Edge.NEAR));
-            outbox.sendCopy(message, 0);
+            send(outbox, edges, row);
         }
     }
 
-    void traceEnds(Superstep step, Rows edges) {
+    /** Adds the ends of some edges to the handles that are to be traced. */
+    static void addEnds(Rows edges, Rows handles) {
         for (int row = 0; row < edges.size(); row++) {
-            trace(step, edges.get(row, Edge.NEAR));
-            trace(step, edges.get(row, Edge.FAR));
+            handles.add(edges.get(row, Edge.NEAR));
+            handles.add(edges.get(row, Edge.FAR));
         }
     }
 
-    void continueTraces(Superstep step) {
-        for (Rows traces : step.inbox(TRACES)) {
-            for (int row = 0; row < traces.size(); row++) {
-                trace(step, traces.get(row, 0));
+    /** Starts the traces of some handles, and goes on with those that other partitions have sent. */
+    void trace(Superstep step, Rows handles) {
+        step.inbox(TRACES).forEach(traces -> handles.addRange(traces, 0, traces.size()));
+        for (Rows level = handles; !level.isEmpty(); ) {
+            level = report(step, keepOwn(step, level));
+        }
+    }
+
+    /** Returns the addresses in this partition that have not been reported, and sends other new ones to their owners. */
+    private Rows keepOwn(Superstep step, Rows handles) {
+        Outbox owners = step.outbox(TRACES);
+        Rows own = new Rows(1);
+        for (int row = 0; row < handles.size(); row++) {
+            long address = Handle.address(handles.get(row, 0));
+            int next = traced.size();
+            if (traced.insert(address) != next) {
+                continue;
+            }
+            if (Keys.addressPartition(address) == partition) {
+                own.add(address);
+            } else {
+                owners.send(address);
             }
         }
+        return own;
     }
 
-    void trace(Superstep step, long handle) {
+    /** Reports some accounts, and returns the handles above them. */
+    private Rows report(Superstep step, Rows addresses) {
         TableView accounts = step.table(Forest.ACCOUNTS);
-        for (long address = Handle.address(handle); isNew(address); ) {
-            if (Keys.addressPartition(address) != partition) {
-                step.outbox(TRACES).send(address);
-                return;
+        Outbox hookReports = step.outbox(Solver.HOOKS);
+        Outbox otherReports = step.outbox(Solver.REPORTS);
+        hooks.load(step, addresses);
+        Rows aboves = new Rows(1, addresses.size());
+        for (int row = 0; row < addresses.size(); row++) {
+            long address = addresses.get(row, 0);
+            int hook = hooks.find(address);
+            if (hook == Hooks.NONE) {
+                long above = Handle.storedAbove(accounts, address);
+                otherReports.send(solver, address, above);
+                aboves.add(above);
+            } else {
+                send(hookReports, hooks.edges(), hook);
+                aboves.add(hooks.edges().get(hook, Edge.FAR));
             }
-            long above = hooks.above(accounts, address);
-            step.outbox(Solver.REPORTS).send(solver, address, above);
-            address = Handle.address(above);
         }
+        return aboves;
     }
 
-    private boolean isNew(long address) {
-        int next = traced.size();
-        return traced.insert(address) == next;
+    private void send(Outbox outbox, Rows edges, int row) {
+        message.truncate(0);
+        Edge.add(message, solver, edges.get(row, Edge.FAR), edges, row, false);
+        message.set(0, Solver.MOVED_NEAR, edges.get(row, Edge.NEAR));
+        outbox.sendCopy(message, 0);
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.components.link;
 
+import dev.windlass.api.Keys;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 
@@ -14,6 +15,9 @@ public final class LinkRows {
     public static final int MAX_KIND_BYTES = 64;
 
     static final int HEADER_BYTES = 2;
+
+    /** One is stored for each link that joins, so each bit costs disk. Two links share one with a chance of 1 in 2^48. */
+    private static final int TIE_BREAKER_BITS = 48;
 
     /** Element n is n, so that a length can be appended without allocating. */
     private static final byte[] LENGTHS = new byte[AccountId.MAX_BYTES + 1];
@@ -58,6 +62,14 @@ public final class LinkRows {
 
     public static long time(RowView links, int row) {
         return links.get(row, 0);
+    }
+
+    /** Returns a hash of a link's accounts and kind, which orders links of the same time. Stored state depends on it. */
+    public static long tieBreaker(RowView links, int row) {
+        int length = links.bytesLength(row);
+        long texts = length == 0 ? 0 : Keys.hash(links.bytes(), links.bytesOffset(row), length);
+        long hash = Keys.mix(Keys.mix(LinkEnd.SRC.key(links, row) + Keys.mix(~texts)) + LinkEnd.DST.key(links, row));
+        return hash >>> (Long.SIZE - TIE_BREAKER_BITS);
     }
 
     /** Returns where the kind starts in {@link RowView#bytes()}. */

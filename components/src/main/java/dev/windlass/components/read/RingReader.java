@@ -40,7 +40,7 @@ public interface RingReader extends ComponentsReader {
      */
     Iterator<Labels> merges();
 
-    /** Returns up to {@code limit} merges of an account's ring, from its latest windows, or nothing if the account is unseen. */
+    /** Returns the newest {@code limit} merges of an account's ring, or nothing if the account is unseen. */
     Optional<History> history(AccountId account, int limit);
 
     enum Order {
@@ -59,21 +59,21 @@ public interface RingReader extends ComponentsReader {
     record Ring(AccountId label, long size, long growth) {}
 
     /**
-     * Accepted links that lead from one account to another, in order, each the way round that it was sent. The newest is
-     * in the window that first linked the two. Other links of that window may have linked them sooner.
+     * The links that joined, and that lead from one account to another, in order, each the way round that it was sent. The
+     * two were apart until the newest.
      *
      * @param links empty if not connected, and null if the path found is longer than {@link #MAX_PATH_LINKS}
-     * @param earliest whether each link is known to be the earliest of its pair, as it is unless release 0.2.0 or an
-     *     older one published its window
+     * @param earliest whether each link is known to be the earliest that joined its two sides, as it is unless a release
+     *     before 0.3.0 published its window
      */
     record Path(boolean connected, @Nullable List<Link> links, boolean earliest) {}
 
     /**
-     * How a ring came to be. It is followed back through one of the parts that each window joined, usually the largest.
+     * How a ring came to be. It is followed back through the largest of the parts that each window joined.
      *
      * @param formedWindow the window in which the first account of that line appeared, or null for a ring of one
      * @param merges by the time of their links, newest first
-     * @param more whether merges were left out. They are of the last one's window or of earlier ones.
+     * @param more whether older merges were left out
      * @param earliest as for a {@link Path}. If false, a part may also be a ring that formed within the merge's window.
      */
     record History(
@@ -84,6 +84,6 @@ public interface RingReader extends ComponentsReader {
             boolean more,
             boolean earliest) {}
 
-    /** A ring of the window before or a new account, and a link of this window that leads out of it. */
+    /** A ring of the window before or a new account, and the link of this window that leads from it towards the largest part. */
     record Merge(long window, AccountId label, long size, Link link) {}
 }

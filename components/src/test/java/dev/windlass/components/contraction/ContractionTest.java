@@ -92,7 +92,7 @@ class ContractionTest {
 
             @Override
             public void step(Superstep step) {
-                new ContractionLoop(context, 0, 1).step(step);
+                new ContractionLoop(context, 0, EdgeRouter.THROUGH_TREE).step(step);
             }
         });
         try (Harness harness = new Harness(withoutEntry, Contraction::reader, 1, true)) {

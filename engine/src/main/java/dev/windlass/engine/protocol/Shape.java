@@ -9,14 +9,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What cannot change once a cluster holds data, except that a job may gain archives.
+ * What cannot change once a cluster holds data, except that a job may gain archives, and tables that may start empty.
  *
  * @param state the job's tables and archives, each with its width
  */
 public record Shape(int partitions, long windowMillis, int inputWidth, List<String> state) {
     public static Shape of(EngineSettings settings, JobPlan job) {
         List<String> state = new ArrayList<>();
-        job.declared(TableSpec.class).forEach(table -> state.add(table.name() + "[" + table.width() + "]"));
+        job.declared(TableSpec.class).forEach(table -> state.add(entry(table)));
         job.declared(ArchiveSpec.class).forEach(archive -> state.add(entry(archive)));
         return new Shape(
                 settings.partitions(),
@@ -25,14 +25,18 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
                 state.stream().sorted().toList());
     }
 
-    /** Returns the shape that data of this one has once a job has opened it: archives that it lacks start empty. */
+    /** Returns the shape that data of this one has once a job has opened it: what it lacks and may gain starts empty. */
     public Shape withArchivesOf(JobPlan job) {
-        Stream<String> archives = job.declared(ArchiveSpec.class).stream().map(Shape::entry);
+        Stream<String> gained = Stream.concat(
+                job.declared(ArchiveSpec.class).stream().map(Shape::entry),
+                job.declared(TableSpec.class).stream()
+                        .filter(TableSpec::mayStartEmpty)
+                        .map(Shape::entry));
         return new Shape(
                 partitions,
                 windowMillis,
                 inputWidth,
-                Stream.concat(state.stream(), archives).distinct().sorted().toList());
+                Stream.concat(state.stream(), gained).distinct().sorted().toList());
     }
 
     /** Stops a node that would misread the cluster's data. */
@@ -55,6 +59,10 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
     public String describe() {
         return partitions + " partitions, windows of " + windowMillis + " ms, and a job with " + inputWidth
                 + " input fields and the state " + state;
+    }
+
+    private static String entry(TableSpec table) {
+        return table.name() + "[" + table.width() + "]";
     }
 
     private static String entry(ArchiveSpec archive) {

@@ -29,6 +29,8 @@ final class PagedArchive implements Archive, Part {
     private final PageArray blocks;
     private final int blockRows;
     private final Marks marks = new Marks();
+    private final RowCache cache;
+    private long window = CarriedState.NO_WINDOW;
     private int blockCount;
     private int size;
     private int carriedSize;
@@ -40,11 +42,16 @@ final class PagedArchive implements Archive, Part {
         this.spec = spec;
         this.log = log;
         this.blocks = new PageArray(pool);
+        this.cache = new RowCache(pool, spec.width());
         this.blockRows = Math.max(MIN_BLOCK_ROWS, pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ROW);
     }
 
     @Override
     public void begin(Version version) {
+        if (version.window() != window) {
+            cache.close();
+            window = version.window();
+        }
         carriedSize = size;
         marks.begin(version, size);
     }
@@ -60,6 +67,33 @@ final class PagedArchive implements Archive, Part {
     }
 
     @Override
+    public void appendCached(Rows rows) {
+        int first = size;
+        append(rows);
+        cache.add(first, rows);
+    }
+
+    @Override
+    public Rows gather(int[] rows) {
+        Rows result = new Rows(spec.width(), rows.length);
+        Rows block = new Rows(spec.width());
+        int firstOfBlock = 0;
+        for (int row : rows) {
+            if (cache.has(row)) {
+                cache.copy(row, result);
+                continue;
+            }
+            if (row < firstOfBlock || row - firstOfBlock >= block.size()) {
+                int number = blocksBefore(Objects.checkIndex(row, size) + 1) - 1;
+                firstOfBlock = (int) field(number, FIRST_ROW);
+                block = unpack(number);
+            }
+            result.addCopy(block, row - firstOfBlock);
+        }
+        return result;
+    }
+
+    @Override
     public int size() {
         return size;
     }
@@ -70,8 +104,7 @@ final class PagedArchive implements Archive, Part {
         Rows result = new Rows(spec.width(), to - from);
         for (int block = blocksBefore(from + 1) - 1; result.size() < to - from; block++) {
             int firstRow = (int) field(block, FIRST_ROW);
-            byte[] packed = log.getBytes(offsetOf(block), (int) (offsetOf(block + 1) - offsetOf(block)));
-            Rows rows = Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.nativeOrder()));
+            Rows rows = unpack(block);
             result.addRange(rows, Math.max(0, from - firstRow), Math.min(rows.size(), to - firstRow));
         }
         return result;
@@ -91,6 +124,7 @@ final class PagedArchive implements Archive, Part {
         log.truncate(offsetOf(keptBlocks));
         blockCount = keptBlocks;
         size = newSize;
+        cache.truncate(newSize);
         marks.dropAfter(version);
     }
 
@@ -143,6 +177,7 @@ final class PagedArchive implements Archive, Part {
 
     @Override
     public void close() {
+        cache.close();
         blocks.close();
         log.close();
     }
@@ -159,6 +194,11 @@ final class PagedArchive implements Archive, Part {
         log.append(packed.array(), packed.position());
         blockCount++;
         size = newSize;
+    }
+
+    private Rows unpack(int block) {
+        byte[] packed = log.getBytes(offsetOf(block), (int) (offsetOf(block + 1) - offsetOf(block)));
+        return Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.nativeOrder()));
     }
 
     private int sizeAt(Version version) {

@@ -32,6 +32,14 @@ class ShapeTest {
                 .allSatisfy(stored -> assertThat(stored.withArchivesOf(JOB)).isNotEqualTo(CURRENT));
     }
 
+    @Test
+    void dataMayLackATableThatMayStartEmpty() {
+        JobPlan job = new JobPlan(JOB.input(), List.of(), List.of(new TableSpec("totals", 2).startingEmpty()));
+
+        assertThat(shape("log[3]").withArchivesOf(job)).isEqualTo(CURRENT);
+        assertThat(shape("log[3]", "totals[1]").withArchivesOf(job)).isNotEqualTo(CURRENT);
+    }
+
     private static Shape shape(String... state) {
         return new Shape(8, 1_000, 2, List.of(state));
     }

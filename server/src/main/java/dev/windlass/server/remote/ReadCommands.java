@@ -39,7 +39,7 @@ public final class ReadCommands {
         final void warnUnlessEarliest(boolean earliest) {
             if (!earliest) {
                 err().println(
-                                "Some links are from windows of release 0.2.0 or older: their pairs may have earlier ones");
+                                "Some links are from windows of a release before 0.3.0: other links may have joined sooner");
             }
         }
     }

@@ -6,6 +6,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.JoiningLinks;
 import dev.windlass.simulation.workload.Relay;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.workload.Walks;
@@ -59,7 +60,8 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
     private static Workload drawWorkload(World world) {
         RandomGenerator random = world.random();
         if (world.chance(0.3)) {
-            return new Components(world.pick(List.of(ComponentsJob.values())), world.pick(List.of(30, 300)));
+            var components = new Components(world.pick(List.of(ComponentsJob.values())), world.pick(List.of(30, 300)));
+            return components.job() == ComponentsJob.CONTRACTION ? new JoiningLinks(components) : components;
         }
         if (world.chance(0.25)) {
             boolean storesMarks = world.chance(0.6);

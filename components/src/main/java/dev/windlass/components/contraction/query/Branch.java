@@ -8,7 +8,9 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.MergeLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,10 +35,10 @@ record Branch(Kind kind, long address, long members) {
     enum Kind {
         /** A root's account, which opens into itself and its groups. */
         RING,
-        /** A row of {@link MergeLog#GROUPS} and those before it, which open into merges. */
+        /** A row of {@link MergeLog#GROUPS} and those before it, which open into hooks. */
         GROUPS,
-        /** A row of {@link MergeLog#MERGES} and those after it, which open into members and their former groups. */
-        MERGES,
+        /** A row of the {@link Joins} and those after it, which open into members and their former groups. */
+        HOOKS,
         /** An account. */
         MEMBER
     }
@@ -83,7 +85,7 @@ record Branch(Kind kind, long address, long members) {
         private final int partition;
         private final TableView accounts;
         private final BlockReader groups;
-        private final BlockReader merges;
+        private final Joins hooks;
         private final BlockReader formerRings;
         private final Rows answer = new Rows(NUMBER + 1);
         private long number;
@@ -92,7 +94,7 @@ record Branch(Kind kind, long address, long members) {
             partition = state.partition();
             accounts = state.table(Forest.ACCOUNTS);
             groups = new BlockReader(state.archive(MergeLog.GROUPS));
-            merges = new BlockReader(state.archive(MergeLog.MERGES));
+            hooks = new Joins(state);
             formerRings = new BlockReader(state.archive(MergeLog.FORMER_RINGS));
         }
 
@@ -115,21 +117,21 @@ record Branch(Kind kind, long address, long members) {
                 addRing(start, members, Forest.newestGroup(accounts, start));
                 return;
             }
-            BlockReader archive = kind == Kind.GROUPS ? groups : merges;
+            int end = kind == Kind.GROUPS ? groups.size() : hooks.size();
             long opened = 0;
             int row = start;
-            for (int children = 0; opened < members && archive.has(row); children++) {
+            for (int children = 0; opened < members && row >= 0 && row < end; children++) {
                 if (opened >= membersWanted || children == childrenWanted) {
                     add(answer.add(), kind, Keys.address(partition, row), members - opened);
                     return;
                 }
                 if (kind == Kind.GROUPS) {
                     long membersAndPrevious = groups.get(row, 1);
-                    add(answer.add(), Kind.MERGES, groups.get(row, 0), Forest.number(membersAndPrevious));
+                    add(answer.add(), Kind.HOOKS, groups.get(row, 0), Forest.number(membersAndPrevious));
                     opened += Forest.number(membersAndPrevious);
                     row = Forest.reference(membersAndPrevious);
                 } else {
-                    opened += addFormerRing(MergeLog.slot(merges.get(row++, 0)));
+                    opened += addFormerRing(hooks.slot(row++));
                 }
             }
         }

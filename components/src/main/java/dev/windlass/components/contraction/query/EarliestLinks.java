@@ -7,13 +7,13 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
-import dev.windlass.components.contraction.query.Merges.Hook;
-import dev.windlass.components.contraction.query.Merges.StoredLink;
+import dev.windlass.components.contraction.query.Hook.StoredLink;
+import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Corrections;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Applies the {@link Corrections} to the links of hooks. */
+/** Applies the {@link Corrections} to the links of old hooks. */
 final class EarliestLinks {
     /** From (pair's key, window, one account, the other, number) to each correction of that pair, and then the number. */
     static final Query CORRECTIONS = new Query("corrections", Routing.BY_KEY, EarliestLinks::corrections);
@@ -23,17 +23,20 @@ final class EarliestLinks {
 
     private EarliestLinks() {}
 
-    /** Returns the earliest link of each hook's pair, or its own if it is not {@linkplain Hook#corrected corrected}. */
+    /** Returns the earliest link of each hook's pair, or its own if its window has no corrections. */
     static List<StoredLink> of(PublishedWindow window, List<Hook> hooks) {
         List<StoredLink> links = new ArrayList<>();
         Rows request = new Rows(REQUEST_NUMBER + 1, hooks.size());
         for (Hook hook : hooks) {
             StoredLink link = hook.link();
-            int row = request.add(Corrections.pairKey(link.src(), link.dst()), hook.window(), link.src(), link.dst());
-            request.set(row, REQUEST_NUMBER, row);
+            if (hook.age() == Hook.Age.CORRECTED) {
+                int row =
+                        request.add(Corrections.pairKey(link.src(), link.dst()), hook.window(), link.src(), link.dst());
+                request.set(row, REQUEST_NUMBER, links.size());
+            }
             links.add(link);
         }
-        for (Rows answer : window.ask(CORRECTIONS, request)) {
+        for (Rows answer : request.isEmpty() ? List.<Rows>of() : window.ask(CORRECTIONS, request)) {
             for (int row = 0; row < answer.size(); row++) {
                 int number = (int) answer.get(row, ANSWER_NUMBER);
                 if (answer.get(row, Corrections.TIME) < links.get(number).time()) {

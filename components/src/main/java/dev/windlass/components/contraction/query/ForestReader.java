@@ -4,7 +4,6 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.common.LabelReader;
-import dev.windlass.components.contraction.query.Merges.Hook;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.Labels;
@@ -18,17 +17,33 @@ import org.jspecify.annotations.Nullable;
 public final class ForestReader extends LabelReader implements RingReader {
     private static final LabelQueries QUERIES = new LabelQueries(Forest.LAYOUT);
 
+    /** Listing this many of a ring's parts takes about as long as a scan of a full-size window. */
+    private static final int MAX_LISTED_PARTS = 8_192;
+
     private final PublishedWindow window;
+    private final int maxListedParts;
 
     public ForestReader(PublishedWindow window) {
+        this(window, MAX_LISTED_PARTS);
+    }
+
+    /** Creates a reader whose histories scan a window that added more than {@code maxListedParts} to a ring. */
+    public ForestReader(PublishedWindow window, int maxListedParts) {
         super(window, QUERIES);
+        this.maxListedParts = maxListedParts;
         this.window = window;
     }
 
     public static void declareQueries(Dataflow flow) {
         QUERIES.declareIn(flow);
         flow.declare(
-                Branch.OPEN, Merges.MERGES, Merges.IDS, EarliestLinks.CORRECTIONS, Parts.PARTS, RingHistory.ARRIVAL);
+                Branch.OPEN,
+                HookReads.HOOKS,
+                HookReads.IDS,
+                EarliestLinks.CORRECTIONS,
+                Parts.PARTS,
+                RingHistory.ORIGIN);
+        flow.declare(HookScan.ROWS, HookScan.OFFERS, HookScan.PARENTS);
         flow.declare(TopRings.BY_SIZE, TopRings.BY_GROWTH, WindowMerges.CHANGED_ROOTS);
     }
 
@@ -54,7 +69,7 @@ public final class ForestReader extends LabelReader implements RingReader {
         List<Hook> hooks = new PathSearch(window, start.root().address()).between(start.address(), end.address());
         return hooks == null
                 ? new Path(true, null, true)
-                : new Path(true, Merges.links(window, hooks), Hook.allCorrected(hooks));
+                : new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks));
     }
 
     @Override
@@ -65,7 +80,7 @@ public final class ForestReader extends LabelReader implements RingReader {
     @Override
     public Optional<History> history(AccountId account, int limit) {
         checkLimit(limit, MAX_MERGES);
-        return locate(account).map(found -> RingHistory.read(window, found.root(), limit));
+        return locate(account).map(found -> RingHistory.read(window, found.root(), limit, maxListedParts));
     }
 
     private static void checkLimit(int limit, int max) {

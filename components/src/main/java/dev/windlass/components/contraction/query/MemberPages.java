@@ -74,7 +74,7 @@ final class MemberPages {
         List<Branch> branches = new ArrayList<>();
         while (in.remaining() > Integer.BYTES) {
             Branch branch =
-                    new Branch(in.get() == 0 ? Branch.Kind.GROUPS : Branch.Kind.MERGES, in.getLong(), in.getLong());
+                    new Branch(in.get() == 0 ? Branch.Kind.GROUPS : Branch.Kind.HOOKS, in.getLong(), in.getLong());
             int partition = Keys.addressPartition(branch.address());
             if (partition < 0 || partition >= window.partitions() || branch.members() < 1) {
                 throw invalidCursor();

@@ -9,14 +9,15 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.common.Root;
+import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.link.AccountId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Finds the parts that have joined a ring's root: each a ring of the window before, or a new account. What an early pass
@@ -30,10 +31,16 @@ final class Parts {
     private static final int WINDOW = 2;
     private static final int NEWEST_GROUP = 3;
     private static final int GAINED = 4;
-    private static final int ADDRESS = 5;
+    private static final int NEWEST_GROUP_BEFORE = 5;
+    private static final int ADDRESS = 6;
 
-    /** A group may hold one merge or thousands, so only a few are opened at a time. */
-    private static final int GROUPS_IN_A_ROUND = 32;
+    /** A group may hold one hook or thousands, so a round opens only as many as could give this many times the parts that are wanted. */
+    private static final int MAX_SURPLUS = 32;
+
+    private static final int MAX_PARTS_IN_A_ROUND = 32_768;
+
+    private static final Comparator<Part> LATEST_FIRST =
+            Comparator.comparingLong(Part::window).reversed();
 
     private Parts() {}
 
@@ -41,18 +48,29 @@ final class Parts {
      * What an attached account was the root of when its window began.
      *
      * @param gained the groups that it got in that window before it was attached, which may have no members
+     * @param groupsBefore the groups that it had when that window began
      */
-    record Part(long address, long window, AccountId label, long size, Branch gained) {}
+    record Part(long address, long window, AccountId label, long size, Branch gained, Branch groupsBefore) {}
 
-    /** Returns up to {@code wanted} parts, latest window first. None that is left out has a later window than the last. */
-    static List<Part> latest(PublishedWindow window, Root root, int wanted) {
+    /** Returns the groups of a ring of several accounts. */
+    static Branch groupsOf(PublishedWindow window, Root root) {
         List<Branch> ring = List.of(new Branch(Branch.Kind.RING, root.address(), root.size()));
-        List<Branch> unopened = open(window, ring, 1, Branch.Kind.GROUPS);
+        return open(window, ring, 1, Branch.Kind.GROUPS).getFirst();
+    }
+
+    /**
+     * Returns up to {@code wanted} parts that are in a list of groups and joined in {@code firstWindow} or later, latest window first.
+     * None that is left out has a later window than the last.
+     */
+    static List<Part> latest(PublishedWindow window, Branch groups, long firstWindow, int wanted) {
         List<Part> parts = new ArrayList<>();
-        while (!unopened.isEmpty()) {
-            List<Part> found = describe(window, children(window, unopened, wanted));
+        for (List<Branch> unopened = List.of(groups); !unopened.isEmpty(); ) {
+            List<Part> found = describe(window, children(window, unopened, wanted)).values().stream()
+                    .filter(part -> part.window() >= firstWindow)
+                    .sorted(LATEST_FIRST)
+                    .toList();
             parts.addAll(found);
-            parts.sort(Comparator.comparingLong(Part::window).reversed());
+            parts.sort(LATEST_FIRST);
             parts.subList(Math.min(wanted, parts.size()), parts.size()).clear();
             // Parts of the same window as the last one would only take the place of others like them.
             long cutOff = parts.size() < wanted ? -1 : parts.getLast().window();
@@ -64,12 +82,42 @@ final class Parts {
         return parts;
     }
 
+    /** Describes attached accounts, by their addresses. */
+    static Map<Long, Part> describe(PublishedWindow window, List<Long> addresses) {
+        return HookReads.askByAddress(
+                window,
+                PARTS,
+                addresses,
+                (rows, row) -> new Part(
+                        rows.get(row, ADDRESS),
+                        rows.get(row, WINDOW),
+                        AccountId.read(rows, row, 0),
+                        rows.get(row, SIZE),
+                        new Branch(Branch.Kind.GROUPS, rows.get(row, NEWEST_GROUP), rows.get(row, GAINED)),
+                        new Branch(Branch.Kind.GROUPS, rows.get(row, NEWEST_GROUP_BEFORE), rows.get(row, SIZE) - 1)));
+    }
+
+    /** Adds a row with the label that an account had as a former ring, or alone if that is none. Returns the ring's state. */
+    static long addLabel(PartitionView state, int slot, BlockReader formerRings, int formerRing, Rows out) {
+        long value = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 0);
+        long ringState = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 1);
+        Forest.addLabel(
+                state.table(Forest.ACCOUNTS), state.table(AccountLayout.LABEL_TEXTS), slot, value, ringState, out);
+        return ringState;
+    }
+
     /** Returns the addresses of the first {@code wanted} accounts that some lists of groups hold, or else of all. */
     private static List<Long> children(PublishedWindow window, List<Branch> lists, int wanted) {
-        List<Branch> groups = open(window, lists, wanted, Branch.Kind.MERGES);
+        List<Branch> groups = open(window, lists, wanted, Branch.Kind.HOOKS);
         List<Long> children = new ArrayList<>();
-        for (int from = 0; from < groups.size() && children.size() < wanted; from += GROUPS_IN_A_ROUND) {
-            List<Branch> round = groups.subList(from, Math.min(from + GROUPS_IN_A_ROUND, groups.size()));
+        for (int to = 0; to < groups.size() && children.size() < wanted; ) {
+            int from = to;
+            for (long room = Math.min(MAX_SURPLUS * wanted, MAX_PARTS_IN_A_ROUND);
+                    room > 0 && to < groups.size();
+                    to++) {
+                room -= Math.min(wanted, groups.get(to).members());
+            }
+            List<Branch> round = groups.subList(from, to);
             open(window, round, wanted - children.size(), Branch.Kind.MEMBER)
                     .forEach(member -> children.add(member.address()));
         }
@@ -85,40 +133,22 @@ final class Parts {
                 .toList();
     }
 
-    private static List<Part> describe(PublishedWindow window, List<Long> addresses) {
-        Map<Long, Part> parts = Merges.askByAddress(
-                window,
-                PARTS,
-                addresses,
-                (rows, row) -> new Part(
-                        rows.get(row, ADDRESS),
-                        rows.get(row, WINDOW),
-                        AccountId.read(rows, row, 0),
-                        rows.get(row, SIZE),
-                        new Branch(Branch.Kind.GROUPS, rows.get(row, NEWEST_GROUP), rows.get(row, GAINED))));
-        return addresses.stream()
-                .map(address -> Objects.requireNonNull(parts.get(address)))
-                .toList();
-    }
-
     private static Rows parts(Rows request, PartitionView state) {
         TableView accounts = state.table(Forest.ACCOUNTS);
-        TableView labelTexts = state.table(AccountLayout.LABEL_TEXTS);
         BlockReader formerRings = new BlockReader(state.archive(MergeLog.FORMER_RINGS));
-        BlockReader merges = new BlockReader(state.archive(MergeLog.MERGES));
+        Joins joins = new Joins(state);
         Rows answer = new Rows(ADDRESS + 1);
         for (int row = 0; row < request.size(); row++) {
             int slot = Keys.addressIndex(request.get(row, 0));
             int formerRing = Forest.formerRing(accounts, slot);
             long whenAttached = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 1);
             int before = MergeLog.hadGrown(whenAttached) ? formerRing + 1 : formerRing;
-            long valueBefore = before == Forest.NONE ? 0 : formerRings.get(before, 0);
-            long stateBefore = before == Forest.NONE ? 0 : formerRings.get(before, 1);
-            Forest.addLabel(accounts, labelTexts, slot, valueBefore, stateBefore, answer);
+            long stateBefore = addLabel(state, slot, formerRings, before, answer);
             answer.set(row, SIZE, Forest.sizeIn(stateBefore));
-            answer.set(row, WINDOW, merges.get(Forest.merge(accounts, slot), MergeLog.WINDOW));
+            answer.set(row, WINDOW, joins.window(Forest.hook(accounts, slot)));
             answer.set(row, NEWEST_GROUP, Keys.address(state.partition(), Forest.reference(whenAttached)));
             answer.set(row, GAINED, Forest.sizeIn(whenAttached) - Forest.sizeIn(stateBefore));
+            answer.set(row, NEWEST_GROUP_BEFORE, Keys.address(state.partition(), Forest.reference(stateBefore)));
             answer.set(row, ADDRESS, request.get(row, 0));
         }
         return answer;

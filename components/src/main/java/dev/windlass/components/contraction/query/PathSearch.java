@@ -1,24 +1,26 @@
 package dev.windlass.components.contraction.query;
 
 import dev.windlass.api.PublishedWindow;
-import dev.windlass.components.contraction.query.Merges.Hook;
 import dev.windlass.components.read.RingReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the path between two connected accounts in the spanning forest of merging links, as a proof-producing union-find
+ * Finds the path between two connected accounts in the spanning forest of the hooks' links, as a proof-producing union-find
  * explains an equality (Nieuwenhuis and Oliveras). The latest hook between two accounts is the one that joined them, so
  * its link is on their path. That leaves a smaller gap on each side of the link. All gaps share each round of questions.
  */
@@ -53,23 +55,52 @@ final class PathSearch {
     }
 
     /**
-     * Returns, for the account at the top of each of the {@link Parts}, the hook whose link leaves that part on the way to
-     * the root. The account's own hook need not: its link may start in another ring that was hooked under it first.
+     * Returns, for each hook, the account at the top of the {@linkplain Parts part} that its link leaves on the way to a goal. That need not be
+     * the hooked account: the link may start in another part that was hooked under it first, or lead the other way.
      */
-    List<Hook> exits(List<Long> parts) {
-        List<Gap> gaps = parts.stream().map(part -> new Gap(part, root)).toList();
-        search(gaps, (gap, latest) -> {
-            if (gap.exit != null && latest.hook.isInsidePartJoinedBy(gap.exit)) {
-                return List.of();
-            }
+    List<Long> partsLeftBy(List<Hook> links, ToLongFunction<Hook> goals) {
+        Map<Gap, Hook> wanted = new LinkedHashMap<>();
+        links.forEach(link -> wanted.put(new Gap(link.nearAccount(), goals.applyAsLong(link)), link));
+        search(wanted.keySet(), (gap, latest) -> {
+            int order = Hook.OLDEST_FIRST.compare(latest.hook, Objects.requireNonNull(wanted.get(gap)));
             gap.splitAt(latest);
-            return List.of(gap);
+            return order > 0 ? List.of(gap) : List.of();
         });
-        return gaps.stream().map(gap -> Objects.requireNonNull(gap.exit)).toList();
+        List<Long> accounts = new ArrayList<>();
+        wanted.forEach((gap, link) -> accounts.add(link.equals(gap.exit) ? link.nearAccount() : link.farAccount()));
+        for (Set<Long> missing = climbParts(accounts, links);
+                !missing.isEmpty();
+                missing = climbParts(accounts, links)) {
+            fetch(missing);
+        }
+        return accounts;
+    }
+
+    /** Moves each account up within the part that a link joined, and returns the hooks that are needed to go on. */
+    private Set<Long> climbParts(List<Long> accounts, List<Hook> links) {
+        Set<Long> missing = new HashSet<>();
+        for (int index = 0; index < accounts.size(); index++) {
+            Hook hook = hooks.get(accounts.get(index));
+            for (; hook != null && hook.isInsidePartJoinedBy(links.get(index)); hook = hooks.get(hook.target())) {
+                accounts.set(index, hook.target());
+            }
+            if (hook == null && accounts.get(index) != root) {
+                missing.add(accounts.get(index));
+            }
+        }
+        return missing;
+    }
+
+    private void fetch(Set<Long> accounts) {
+        Map<Long, Hook> fetched = HookReads.fetch(window, accounts);
+        if (fetched.isEmpty()) {
+            throw new IllegalStateException("The stored hooks do not join two accounts of one component");
+        }
+        hooks.putAll(fetched);
     }
 
     /** Shows each gap that is not empty its latest hook, and goes on with the gaps that this returns. */
-    private void search(List<Gap> gaps, BiFunction<Gap, Crossing, List<Gap>> visitor) {
+    private void search(Collection<Gap> gaps, BiFunction<Gap, Crossing, List<Gap>> visitor) {
         Deque<Gap> open = new ArrayDeque<>(gaps);
         while (true) {
             Set<Long> missing = new HashSet<>();
@@ -84,11 +115,7 @@ final class PathSearch {
             if (blocked.isEmpty()) {
                 return;
             }
-            Map<Long, Hook> fetched = Merges.fetch(window, missing);
-            if (fetched.isEmpty()) {
-                throw new IllegalStateException("The stored hooks do not join two accounts of one component");
-            }
-            hooks.putAll(fetched);
+            fetch(missing);
             open.addAll(blocked);
         }
     }

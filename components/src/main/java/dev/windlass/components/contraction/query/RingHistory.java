@@ -1,58 +1,170 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
 import dev.windlass.components.common.Root;
-import dev.windlass.components.contraction.query.Merges.Hook;
 import dev.windlass.components.contraction.query.Parts.Part;
+import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.MainParts;
+import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.RingReader.History;
 import dev.windlass.components.read.RingReader.Merge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Tells which {@link Parts} joined a ring's root, and by which links. */
+/**
+ * Follows a ring back through each window's {@linkplain MainParts main part}, and tells for each other part which link leads from it
+ * towards the main one. In the window in which a ring had only new accounts, the first link's {@code src} counts as the main part.
+ */
 final class RingHistory {
-    /** From one address to the window in which that account first appeared. */
-    static final Query ARRIVAL = new Query("arrival", Routing.BY_ADDRESS, RingHistory::arrival);
+    /** From one address to the fields below, with the label first. */
+    static final Query ORIGIN = new Query("origin", Routing.BY_ADDRESS, RingHistory::origin);
 
+    private static final int SIZE = 1;
+    private static final int ARRIVAL = 2;
+    private static final int TAKEN_OVER = 3;
+
+    private static final long NO_ADDRESS = -1;
+
+    /** Corrections change the times of old windows' links. Otherwise the sort changes nothing. */
     private static final Comparator<Merge> NEWEST_FIRST = Comparator.comparingLong(Merge::window)
             .thenComparingLong(merge -> merge.link().time())
             .reversed();
 
-    private RingHistory() {}
+    private final PublishedWindow published;
+    private final PathSearch search;
+    private final int limit;
+    private final int maxListed;
+    private final List<Merge> merges = new ArrayList<>();
+    private boolean more;
+    private boolean allCurrent = true;
 
-    static History read(PublishedWindow window, Root root, int limit) {
-        List<Part> parts = Parts.latest(window, root, limit + 1);
-        List<Part> shown = parts.subList(0, Math.min(limit, parts.size()));
-        List<Hook> hooks = new PathSearch(window, root.address())
-                .exits(shown.stream().map(Part::address).toList());
-        List<Link> links = Merges.links(window, hooks);
-        List<Merge> merges = new ArrayList<>();
-        for (Part part : shown) {
-            merges.add(new Merge(part.window(), part.label(), part.size(), links.get(merges.size())));
-        }
-        merges.sort(NEWEST_FIRST);
-        Rows request = new Rows(1);
-        request.add(root.address());
-        Long formed = root.size() == 1
-                ? null
-                : window.ask(ARRIVAL, request).getFirst().get(0, 0);
-        return new History(root.label(), root.size(), formed, merges, parts.size() > limit, Hook.allCorrected(hooks));
+    private RingHistory(PublishedWindow published, Root root, int limit, int maxListed) {
+        this.published = published;
+        this.search = new PathSearch(published, root.address());
+        this.limit = limit;
+        this.maxListed = maxListed;
     }
 
-    private static Rows arrival(Rows request, PartitionView state) {
-        BlockReader arrivals = new BlockReader(state.archive(Forest.ARRIVALS));
+    /**
+     * The latest window in which a root's own part was not the main one, or else in which the root was new.
+     *
+     * @param label with {@code size}, the root's own part in that window
+     * @param takenOver the main part, unless all accounts were new
+     */
+    private record Origin(
+            long root,
+            long window,
+            AccountId label,
+            long size,
+            @Nullable Part takenOver) {}
+
+    static History read(PublishedWindow published, Root root, int limit, int maxListed) {
+        if (root.size() == 1) {
+            return new History(root.label(), 1, null, List.of(), false, true);
+        }
+        return new RingHistory(published, root, limit, maxListed).follow(root);
+    }
+
+    /** A part is taken over by a ring of at least half its size, so there are few rounds. */
+    private History follow(Root root) {
+        Origin origin = originOf(root.address());
+        addMerges(origin, Parts.groupsOf(published, root));
+        for (Part main = origin.takenOver; main != null; main = origin.takenOver) {
+            origin = originOf(main.address());
+            addMerges(origin, main.groupsBefore());
+        }
+        merges.sort(NEWEST_FIRST);
+        return new History(root.label(), root.size(), origin.window, merges, more, allCurrent);
+    }
+
+    /** Adds the merges in some groups of a root, back to its origin. */
+    private void addMerges(Origin origin, Branch groups) {
+        int room = limit - merges.size();
+        if (room == 0 || groups.members() == 0) {
+            more |= groups.members() > 0;
+            return;
+        }
+        RingHooks found = new RingHooks(published, origin.root, groups, origin.window, room + 1, maxListed);
+        List<Hook> newest = found.newest();
+        List<Hook> hooks = newest.subList(0, Math.min(room, newest.size()));
+        more |= newest.size() > room;
+        allCurrent &= Hook.areAllCurrent(hooks);
+
+        long firstMain = mainPartAt(origin, hooks.getLast(), found);
+        List<Long> addresses =
+                search.partsLeftBy(hooks, hook -> hook.window() == origin.window ? firstMain : origin.root);
+        Map<Long, Part> parts = Parts.describe(
+                published,
+                addresses.stream().filter(address -> address != origin.root).toList());
+        List<Link> links = HookReads.links(published, hooks);
+        for (int index = 0; index < hooks.size(); index++) {
+            long window = hooks.get(index).window();
+            if (addresses.get(index) == origin.root) {
+                merges.add(new Merge(window, origin.label, origin.size, links.get(index)));
+            } else {
+                Part part = Objects.requireNonNull(parts.get(addresses.get(index)));
+                merges.add(new Merge(window, part.label(), part.size(), links.get(index)));
+            }
+        }
+    }
+
+    /** Returns an account in the main part of an origin's window, if the oldest hook that is shown is from there. */
+    private static long mainPartAt(Origin origin, Hook oldestShown, RingHooks found) {
+        if (oldestShown.window() != origin.window || oldestShown.age() != Hook.Age.CURRENT) {
+            return origin.root;
+        }
+        return origin.takenOver != null
+                ? origin.takenOver.address()
+                : found.oldestOf(origin.window).link().src();
+    }
+
+    private Origin originOf(long root) {
+        Rows request = new Rows(1);
+        request.add(root);
+        Rows answer = published.ask(ORIGIN, request).getFirst();
+        long address = answer.get(0, TAKEN_OVER);
+        Part main = address == NO_ADDRESS
+                ? null
+                : Parts.describe(published, List.of(address)).get(address);
+        return new Origin(
+                root,
+                main == null ? answer.get(0, ARRIVAL) : main.window(),
+                AccountId.read(answer, 0, 0),
+                answer.get(0, SIZE),
+                main);
+    }
+
+    private static Rows origin(Rows request, PartitionView state) {
         int slot = Keys.addressIndex(request.get(0, 0));
-        int later = arrivals.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > slot);
-        Rows answer = new Rows(1);
-        answer.add(arrivals.get(later - 1, 0));
+        TableView takeovers = state.table(MainParts.TAKEOVERS);
+        int takeover = takeovers.find(slot);
+        boolean hasTakenOver = takeover != KeyedRows.ABSENT;
+        int ownPart = hasTakenOver ? (int) takeovers.get(takeover, MainParts.OWN_FORMER_RING) : Forest.NONE;
+        BlockReader formerRings = new BlockReader(state.archive(MergeLog.FORMER_RINGS));
+        BlockReader arrivals = new BlockReader(state.archive(Forest.ARRIVALS));
+
+        Rows answer = new Rows(TAKEN_OVER + 1);
+        long ownState = Parts.addLabel(state, slot, formerRings, ownPart, answer);
+        answer.set(0, SIZE, Forest.sizeIn(ownState));
+        answer.set(
+                0,
+                ARRIVAL,
+                arrivals.get(arrivals.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > slot) - 1, 0));
+        answer.set(0, TAKEN_OVER, hasTakenOver ? takeovers.get(takeover, MainParts.TAKEN_OVER) : NO_ADDRESS);
         return answer;
     }
 }

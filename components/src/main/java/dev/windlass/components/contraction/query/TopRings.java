@@ -7,6 +7,7 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.link.AccountId;

@@ -4,9 +4,8 @@ import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Keys;
 
 /**
- * The archive of links that are earlier than the one with which a {@linkplain MergeLog#MERGES merge} stores their pair of
- * accounts. A pair that is in the forest joined two rings, so it had no link before that merge's window. Its earliest
- * link is therefore the merge's own, or one of that window's corrections.
+ * The archive of links that are earlier than the one with which an {@linkplain OldHooks old hook} stores their pair of
+ * accounts. The pair's earliest link is the hook's own, or one of its window's corrections. Nothing is added any more.
  *
  * <p>A correction is stored at the partition of its {@link #pairKey}. Rows are sorted by window, and then by {@link #order}.
  */

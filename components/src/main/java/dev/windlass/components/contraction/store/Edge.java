@@ -4,8 +4,11 @@ import dev.windlass.api.Rows;
 
 /**
  * The row of an edge between two trees: their handles, and the real link that it stands for. The
- * link is the address of its account in each tree, its time, and its kind as the row's bytes. Messages and records that
+ * link is the address of its account in each tree, its time, its tie-breaker, and its kind as the row's bytes. Messages that
  * carry a link keep it in the same fields.
+ *
+ * <p>An edge's ends move, but always along links that come {@linkplain #compare before} its own. So each end is joined to the
+ * link's account on that side by earlier links alone.
  */
 public final class Edge {
     public static final int NEAR = 0;
@@ -13,7 +16,8 @@ public final class Edge {
     public static final int NEAR_ACCOUNT = 2;
     public static final int FAR_ACCOUNT = 3;
     public static final int TIME = 4;
-    public static final int WIDTH = 5;
+    public static final int TIE_BREAKER = 5;
+    public static final int WIDTH = 6;
 
     /** Marks the account that was the link's {@code src}. */
     public static final long SRC_BIT = Long.MIN_VALUE;
@@ -25,11 +29,29 @@ public final class Edge {
         return edges.get(row, field) & ~SRC_BIT;
     }
 
-    /** Swaps the accounts of an edge's link. */
-    public static void turnLink(Rows edges, int row) {
-        long nearAccount = edges.get(row, NEAR_ACCOUNT);
-        edges.set(row, NEAR_ACCOUNT, edges.get(row, FAR_ACCOUNT));
-        edges.set(row, FAR_ACCOUNT, nearAccount);
+    /**
+     * Orders the links of two edges by time, and then by tie-breaker. Addresses decide only if two tie-breakers collide. The
+     * result is 0 for two copies of one link.
+     */
+    public static int compare(Rows edges, int row, Rows others, int other) {
+        int order = Long.compare(edges.get(row, TIME), others.get(other, TIME));
+        if (order == 0) {
+            order = Long.compare(edges.get(row, TIE_BREAKER), others.get(other, TIE_BREAKER));
+        }
+        if (order == 0) {
+            order = Long.compare(src(edges, row), src(others, other));
+        }
+        return order != 0 ? order : Long.compare(dst(edges, row), dst(others, other));
+    }
+
+    /** Returns the address of the link's {@code src}. */
+    public static long src(Rows edges, int row) {
+        return account(edges, row, isNearSrc(edges, row) ? NEAR_ACCOUNT : FAR_ACCOUNT);
+    }
+
+    /** Returns the address of the link's {@code dst}. */
+    public static long dst(Rows edges, int row) {
+        return account(edges, row, isNearSrc(edges, row) ? FAR_ACCOUNT : NEAR_ACCOUNT);
     }
 
     /** Adds a row with the link of another, seen from the same side or, if {@code turned}, from the other. */
@@ -38,9 +60,14 @@ public final class Edge {
         long farAccount = source.get(row, turned ? NEAR_ACCOUNT : FAR_ACCOUNT);
         int added = out.add(near, far, nearAccount, farAccount);
         out.set(added, TIME, source.get(row, TIME));
+        out.set(added, TIE_BREAKER, source.get(row, TIE_BREAKER));
         if (source.hasBytes()) {
             out.appendBytes(source.bytes(), source.bytesOffset(row), source.bytesLength(row));
         }
         return added;
+    }
+
+    private static boolean isNearSrc(Rows edges, int row) {
+        return (edges.get(row, NEAR_ACCOUNT) & SRC_BIT) != 0;
     }
 }

@@ -15,11 +15,11 @@ import dev.windlass.components.common.AccountLayout;
  * OWN_LABEL                        size - 1         newest of its groups
  * INTEGER_LABEL  the label         size - 1         newest of its groups
  * TEXT_LABEL     slot of the text  size - 1         newest of its groups
- * ATTACHED       parent's address  row of its merge its former ring, unless it was alone
+ * ATTACHED       parent's address  row of its hook  its former ring, unless it was alone
  * </pre>
  *
- * <p>So a new row of zeros is a component of one. An attached account's row never changes again. Its parent is the root
- * that survived that pass, which was at least half its size, so the depth is logarithmic.
+ * <p>So a new row of zeros is a component of one. An attached account's parent never changes, and its hook only
+ * within that window. The parent is the root that survived that pass, which was at least half its size, so the depth is logarithmic.
  */
 public final class Forest {
     /** The name carries the version of all that this job stores: a cluster refuses state under other names. */
@@ -96,8 +96,8 @@ public final class Forest {
         return accounts.get(slot, VALUE);
     }
 
-    /** Returns the row of an attached account's {@linkplain MergeLog#MERGES merge}. */
-    public static int merge(TableView accounts, int slot) {
+    /** Returns the row of an attached account's {@linkplain Joins hook}. */
+    public static int hook(TableView accounts, int slot) {
         return (int) number(accounts.get(slot, STATE));
     }
 
@@ -113,6 +113,15 @@ public final class Forest {
             case INTEGER_LABEL -> out.add(value);
             case TEXT_LABEL -> AccountLayout.addKey(labelTexts, (int) value, out);
             default -> throw new IllegalStateException("The account in slot " + slot + " is not a root");
+        };
+    }
+
+    /** Returns the key of a root's label. */
+    static long labelKey(TableView accounts, TableView labelTexts, int slot) {
+        return switch (kind(state(accounts, slot))) {
+            case OWN_LABEL -> accounts.get(slot, 0);
+            case INTEGER_LABEL -> accounts.get(slot, VALUE);
+            default -> labelTexts.get((int) accounts.get(slot, VALUE), 0);
         };
     }
 
@@ -143,7 +152,7 @@ public final class Forest {
     static long pack(long number, int reference) {
         if (number > MAX_NUMBER || reference > MAX_REFERENCE) {
             throw new IllegalStateException(
-                    "Contraction holds at most 2^34 accounts in a component, and 2^28 accounts or merges in a partition");
+                    "Contraction holds at most 2^34 accounts in a component, and 2^28 accounts or hooks in a partition");
         }
         return number << REFERENCE_BITS | (reference + 1);
     }

@@ -3,6 +3,7 @@ package dev.windlass.components.contraction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.RingReader;
@@ -10,28 +11,25 @@ import dev.windlass.components.read.RingReader.History;
 import dev.windlass.components.read.RingReader.Merge;
 import dev.windlass.components.testing.Graphs;
 import dev.windlass.components.testing.Harness;
-import dev.windlass.components.testing.Oracle.Component;
+import dev.windlass.components.testing.Kruskal;
 import dev.windlass.engine.local.WindowRun;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What paths and histories say about time, against the links sorted by time. The runner keeps no raw links. */
-class EarliestLinkTest {
+/** Paths and histories, against Kruskal's algorithm. The runner keeps no raw links. */
+class JoiningLinkTest {
     private static final int WINDOWS = 6;
     private static final long WINDOW_MILLIS = 60_000;
     private static final AccountId ANN = AccountId.parse("ann");
@@ -42,27 +40,89 @@ class EarliestLinkTest {
         return Stream.of(1, 3, 16)
                 .flatMap(partitions -> Stream.of(0, 40, 100_000)
                         .flatMap(remainder -> Stream.of(1, 2, 7)
-                                .flatMap(passes -> IntStream.range(0, 4)
+                                .flatMap(passes -> IntStream.range(0, Integer.getInteger("seeds", 4))
                                         .mapToObj(seed -> Arguments.of(partitions, remainder, passes, seed)))));
     }
 
     @ParameterizedTest
     @MethodSource("partitionsRemaindersPassesAndSeeds")
-    void pathsAndHistoriesAgreeWithTheLinksSortedByTime(int partitions, int remainder, int passes, int seed) {
+    void pathsAndHistoriesShowTheLinksThatJoined(int partitions, int remainder, int passes, int seed) {
         Random random = new Random(List.of(partitions, remainder, passes, seed).hashCode());
-        List<List<Link>> windows = shuffledWindowsWithRepeats(random);
-        ByTime byTime = new ByTime(windows);
-        try (Harness harness = new Harness(new Contraction(remainder), Contraction::reader, partitions, seed == 0)) {
+        List<List<Link>> windows = windowsWithRepeats(random);
+        // With no parts listed, every history that has a limit scans its oldest window.
+        int maxListed = seed % 2 == 0 ? 0 : 8_192;
+        try (Harness harness = new Harness(
+                new Contraction(remainder), window -> new ForestReader(window, maxListed), partitions, seed == 0)) {
             windows.forEach(links -> harness.runInPasses(links, passes));
+            Kruskal kruskal = new Kruskal(windows, harness::expected);
             for (int window = 0; window < WINDOWS; window++) {
                 List<AccountId> ids = List.copyOf(harness.expected(window).keySet());
-                for (int sample = 0; sample < Math.min(12, ids.size()); sample++) {
-                    AccountId account = ids.get(random.nextInt(ids.size()));
-                    AccountId label = harness.expected(window).get(account).label();
-                    assertPath(harness, window, account, label, byTime);
-                    assertHistory(harness, window, account, 1 + random.nextInt(20), byTime);
+                for (int sample = 0; sample < Math.min(8, ids.size()); sample++) {
+                    assertRight(harness, kruskal, window, ids.get(random.nextInt(ids.size())), 1 + random.nextInt(20));
                 }
             }
+        }
+    }
+
+    /** Many more links than accounts, in any order, so that hooks are displaced again and again. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, 30", "5, 0, 30", "5, 40, 30", "5, 100000, 30", "16, 0, 1", "16, 300, 4"})
+    void aDenseWindowLeavesOnlyTheLinksThatJoined(int partitions, int remainder, int passes) {
+        Random random = new Random(List.of(partitions, remainder, passes).hashCode());
+        List<Link> links = IntStream.range(0, 6_000)
+                .mapToObj(_ -> new Link(
+                        AccountId.of(random.nextInt(900)), AccountId.of(random.nextInt(900)), random.nextInt(500), ""))
+                .toList();
+        try (Harness harness = new Harness(new Contraction(remainder), Contraction::reader, partitions, false)) {
+            harness.runInPasses(links, passes);
+
+            harness.assertExact(0);
+            assertRight(
+                    harness,
+                    new Kruskal(List.of(links), harness::expected),
+                    0,
+                    links.getFirst().src(),
+                    7);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void anAccountThatLinksTwiceJoinedByItsFirstLinkInEveryOrder(int passes) {
+        AccountId card = AccountId.parse("card");
+        AccountId address = AccountId.parse("ip");
+        AccountId x = AccountId.parse("x");
+        AccountId y = AccountId.parse("y");
+        Link first = new Link(x, DEV, 60_001, "device");
+        Link second = new Link(y, card, 60_002, "card");
+        Link third = new Link(x, address, 60_003, "ip");
+        List<Link> order = new ArrayList<>(List.of(first, second, third));
+        for (int permutation = 0; permutation < 6; permutation++) {
+            Collections.swap(order, permutation % 2, permutation % 2 + 1);
+            try (Harness harness = new Harness(ComponentsJob.CONTRACTION, 3)) {
+                harness.run(List.of(Graphs.link(ANN, DEV), Graphs.link(ANN, card), Graphs.link(ANN, address)));
+                harness.runInPasses(order, passes);
+
+                assertThat(reader(harness, 1).history(ANN, 2).orElseThrow().merges())
+                        .containsExactly(new Merge(1, y, 1, second), new Merge(1, x, 1, first));
+                assertThat(reader(harness, 1).path(x, DEV).links()).containsExactly(first);
+            }
+        }
+    }
+
+    @Test
+    void aHistoryFollowsTheLargestPartAlthoughNewAccountsOutgrewItInAnEarlyPass() {
+        Link bridge = new Link(AccountId.of(1), AccountId.of(100), 60_001, "");
+        try (Harness harness = new Harness(ComponentsJob.CONTRACTION, 3)) {
+            harness.run(Graphs.star(0, 2));
+            harness.runInPasses(
+                    Stream.concat(Graphs.star(100, 39).stream(), Stream.of(bridge))
+                            .toList(),
+                    2);
+
+            History history = reader(harness, 1).history(AccountId.of(100), 1).orElseThrow();
+            assertThat(history.merges()).containsExactly(new Merge(1, AccountId.of(100), 1, bridge));
+            assertThat(history.formedWindow()).isZero();
         }
     }
 
@@ -114,8 +174,8 @@ class EarliestLinkTest {
         }
     }
 
-    /** Pairs come up to four times, either way round, with other kinds, and at times that may tie. */
-    private static List<List<Link>> shuffledWindowsWithRepeats(Random random) {
+    /** Pairs come up to four times, either way round, with other kinds, and at times that may tie. Some windows are nearly in order. */
+    private static List<List<Link>> windowsWithRepeats(Random random) {
         int distinctTimes = random.nextBoolean() ? 4 : (int) WINDOW_MILLIS;
         List<List<Link>> windows = new ArrayList<>();
         for (List<Link> pairs : Graphs.randomWindows(random.nextLong(), WINDOWS)) {
@@ -130,80 +190,28 @@ class EarliestLinkTest {
                 }
             }
             Collections.shuffle(links, random);
+            if (random.nextBoolean()) {
+                links.sort(Comparator.comparingLong(Link::time));
+                for (int straggler = 0; straggler < links.size() / 20; straggler++) {
+                    links.add(links.remove(random.nextInt(links.size())));
+                }
+            }
             windows.add(links);
         }
         return windows;
     }
 
-    private static void assertPath(Harness harness, int window, AccountId from, AccountId to, ByTime byTime) {
-        RingReader.Path path = reader(harness, window).path(from, to);
-        assertThat(path.earliest()).isTrue();
-        assertThat(path.links()).allMatch(byTime::isEarliest);
-        if (!from.equals(to)) {
-            int newest =
-                    (int) (path.links().stream().mapToLong(Link::time).max().orElseThrow() / WINDOW_MILLIS);
-            assertThat(ringBefore(harness, newest, from))
-                    .as("the newest link is in the window that first linked them")
-                    .isNotEqualTo(ringBefore(harness, newest, to));
-        }
-    }
-
-    private static void assertHistory(Harness harness, int window, AccountId account, int limit, ByTime byTime) {
-        History whole =
-                reader(harness, window).history(account, RingReader.MAX_MERGES).orElseThrow();
-        History cut = reader(harness, window).history(account, limit).orElseThrow();
-        for (History history : List.of(whole, cut)) {
-            assertThat(history.earliest()).isTrue();
-            assertThat(history.merges())
-                    .isSortedAccordingTo(
-                            Comparator.comparingLong(merge -> -merge.link().time()));
-            assertThat(history.merges()).extracting(Merge::label).doesNotHaveDuplicates();
-            assertThat(history.merges()).extracting(Merge::link).doesNotHaveDuplicates();
-            for (Merge merge : history.merges()) {
-                Link link = merge.link();
-                assertThat(link).matches(byTime::isEarliest);
-                assertThat(link.time() / WINDOW_MILLIS).isEqualTo(merge.window());
-                assertThat(Stream.of(link.src(), link.dst()).map(end -> ringBefore(harness, (int) merge.window(), end)))
-                        .containsOnlyOnce(new Component(merge.label(), merge.size()));
-            }
-        }
-        assertThat(whole.merges().stream().mapToLong(Merge::size).sum() < whole.size() - 1)
-                .isEqualTo(whole.more());
-        assertThat(cut.more()).isEqualTo(whole.merges().size() > limit);
-        assertThat(cut.merges().stream().map(Merge::window))
-                .as("a limit keeps the latest windows")
-                .containsExactlyElementsOf(
-                        whole.merges().stream().limit(limit).map(Merge::window).toList());
-    }
-
-    /** Returns an account's ring in the window before, or the account alone if it is new. */
-    private static Component ringBefore(Harness harness, int window, AccountId account) {
-        return harness.expected(window - 1).getOrDefault(account, new Component(account, 1));
+    private static void assertRight(Harness harness, Kruskal kruskal, int window, AccountId account, int limit) {
+        RingReader reader = reader(harness, window);
+        AccountId label = harness.expected(window).get(account).label();
+        assertThat(reader.path(account, label))
+                .isEqualTo(new RingReader.Path(true, kruskal.path(account, label), true));
+        assertThat(reader.history(account, limit)).contains(kruskal.history(window, account, limit));
+        assertThat(reader.history(account, RingReader.MAX_MERGES))
+                .contains(kruskal.history(window, account, RingReader.MAX_MERGES));
     }
 
     private static RingReader reader(Harness harness, int window) {
         return (RingReader) harness.reader(window);
-    }
-
-    private static final class ByTime {
-        private final Set<Link> earliest = new HashSet<>();
-
-        ByTime(List<List<Link>> windows) {
-            Map<Set<AccountId>, Long> firstTimes = new HashMap<>();
-            windows.stream()
-                    .flatMap(List::stream)
-                    .sorted(Comparator.comparingLong(Link::time))
-                    .forEachOrdered(link -> {
-                        Set<AccountId> pair = Set.copyOf(List.of(link.src(), link.dst()));
-                        if (firstTimes.computeIfAbsent(pair, _ -> link.time()) == link.time()) {
-                            earliest.add(link);
-                        }
-                    });
-        }
-
-        /** Tells whether a link was sent just so, and no link of its pair has an earlier time. */
-        boolean isEarliest(Link link) {
-            return earliest.contains(link);
-        }
     }
 }

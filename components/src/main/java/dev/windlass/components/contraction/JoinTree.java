@@ -1,0 +1,86 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.store.Edge;
+import java.util.Arrays;
+
+/**
+ * Finds the minimum spanning forest of some edges, which may be added in any order. It is what {@link Hooks} does across
+ * partitions, here in one partition's memory, for <em>nodes</em> that are numbered from 0.
+ *
+ * <p>Each node is hooked under a higher one by at most one edge. An edge goes to its lower end. If that has a hook already, the
+ * earlier of the two stays. The later one goes on between the two targets, which the earlier one joins to the node, and is dropped once
+ * its ends meet. No step changes which nodes are joined by any given time, so the links that remain are those that joined.
+ * This is the stitching of Ding, Gu and Sun's transformed spanning trees (2025).
+ */
+final class JoinTree {
+    static final int NONE = -1;
+
+    private final Rows edges;
+    private final long[] priorities;
+    private final int[] targets;
+
+    /** Twice the row of each node's edge, plus one if the node is on the side of that row's far end. */
+    private final int[] hooks;
+
+    /** Creates a tree without hooks, of nodes with distinct priorities. */
+    JoinTree(Rows edges, long[] priorities) {
+        this.edges = edges;
+        this.priorities = priorities;
+        targets = new int[priorities.length];
+        hooks = new int[priorities.length];
+        Arrays.fill(targets, NONE);
+    }
+
+    /** Adds a row of the edges, between the nodes of its near and its far end. */
+    void add(int row, int nearNode, int farNode) {
+        int near = nearNode;
+        int far = farNode;
+        int edge = 2 * row;
+        while (near != far) {
+            if (priorities[near] > priorities[far]) {
+                int lower = far;
+                far = near;
+                near = lower;
+                edge ^= 1;
+            }
+            int target = targets[near];
+            int held = hooks[near];
+            int order = target == NONE ? -1 : Edge.compare(edges, edge / 2, edges, held / 2);
+            if (order < 0) {
+                targets[near] = far;
+                hooks[near] = edge;
+                // The displaced edge keeps its end at the old target, which becomes the near one.
+                edge = held ^ 1;
+            }
+            if (order == 0 || target == NONE) {
+                return;
+            }
+            near = target;
+        }
+    }
+
+    /** Returns the node that one is hooked under, or {@link #NONE}. */
+    int target(int node) {
+        return targets[node];
+    }
+
+    /** Returns the row of a hooked node's edge. */
+    int row(int node) {
+        return hooks[node] / 2;
+    }
+
+    /** Returns the highest node that is joined to one. */
+    int top(int node) {
+        int top = node;
+        while (targets[top] != NONE) {
+            top = targets[top];
+        }
+        return top;
+    }
+
+    /** Adds a hooked node's link to other edges, seen from that node and with the given ends. */
+    int addHook(int node, long near, long far, Rows out) {
+        return Edge.add(out, near, far, edges, row(node), hooks[node] % 2 == 1);
+    }
+}

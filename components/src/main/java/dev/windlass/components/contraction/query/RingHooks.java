@@ -1,0 +1,81 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.contraction.query.Parts.Part;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Picks hooks by time from those that a root's ring got in a range of windows. */
+final class RingHooks {
+    private static final int GROWTH = 8;
+
+    private final PublishedWindow published;
+    private final long root;
+
+    /** All hooks of the windows after {@link #crowdedWindow}, and some of that one. */
+    private final List<Hook> listed;
+
+    /** A window that has too many hooks to list, or else one before all. */
+    private final long crowdedWindow;
+
+    private final int wanted;
+
+    /**
+     * Lists the hooks of as many of the latest windows as the {@code wanted} newest are from.
+     *
+     * @param groups the root's groups up to the end of the range
+     * @param maxListed how many parts are worth listing. Past that a {@link HookScan} is faster.
+     */
+    RingHooks(PublishedWindow published, long root, Branch groups, long firstWindow, int wanted, int maxListed) {
+        this.published = published;
+        this.root = root;
+        this.wanted = wanted;
+        int count = 2 * wanted;
+        List<Part> parts = Parts.latest(published, groups, firstWindow, count);
+        while (mayLackSome(parts, count) && count < maxListed) {
+            count = Math.min(GROWTH * count, maxListed);
+            parts = Parts.latest(published, groups, parts.get(wanted - 1).window(), count);
+        }
+        boolean crowded = mayLackSome(parts, count);
+        long oldest =
+                parts.size() < wanted ? firstWindow : parts.get(wanted - 1).window();
+        crowdedWindow = crowded ? oldest : -1;
+        listed = hooksOf(parts.stream()
+                .limit(crowded ? wanted : count)
+                .filter(part -> part.window() >= oldest)
+                .map(Part::address)
+                .toList());
+    }
+
+    /** Returns the newest hooks, newest first. Of a crowded window that an earlier release published, it returns any. */
+    List<Hook> newest() {
+        List<Hook> hooks = new ArrayList<>(listed);
+        if (hooks.removeIf(hook -> hook.window() == crowdedWindow && hook.age() == Hook.Age.CURRENT)) {
+            hooks.addAll(hooksOf(new HookScan(published, crowdedWindow, root).newest(wanted - hooks.size())));
+        }
+        hooks.sort(Hook.OLDEST_FIRST.reversed());
+        return hooks.subList(0, Math.min(wanted, hooks.size()));
+    }
+
+    /** Returns the first hook of a window that one of the {@link #newest} is from. */
+    Hook oldestOf(long window) {
+        return Collections.min(
+                window == crowdedWindow
+                        ? hooksOf(List.of(new HookScan(published, window, root).oldest()))
+                        : listed.stream()
+                                .filter(hook -> hook.window() == window)
+                                .toList(),
+                Hook.OLDEST_FIRST);
+    }
+
+    /** Tells whether a list that was cut off at {@code count} ends within the window of the last part that is wanted. */
+    private boolean mayLackSome(List<Part> parts, int count) {
+        return parts.size() == count
+                && parts.getLast().window() == parts.get(wanted - 1).window();
+    }
+
+    private List<Hook> hooksOf(List<Long> accounts) {
+        return List.copyOf(HookReads.fetch(published, accounts).values());
+    }
+}

@@ -1,0 +1,92 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
+
+/**
+ * An account's address, with a rank in the bits above it. Hooks only go up the order of {@link #priority}, so they form no
+ * cycle. Rank keeps the trees shallow across passes, and a hash keeps them shallow within one, whatever the order of the ids.
+ *
+ * <p>A root's true rank is the bit length of its size when the pass began, and an attached account's is the one that it
+ * last had as a root. A parent's is higher than its child's. A handle may understate the rank, but never overstates it.
+ * So an account whose true handle is below some handle is not above that account, and can safely be hooked under it.
+ */
+public final class Handle {
+    private static final int ADDRESS_BITS = 48;
+    private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+    private static final long SURVIVOR = 1L << ADDRESS_BITS;
+    private static final int RANK_SHIFT = ADDRESS_BITS + 1;
+
+    static final int RANK_BITS = 6;
+
+    public static final int MAX_PARTITIONS = 1 << (ADDRESS_BITS - Integer.SIZE);
+
+    private Handle() {}
+
+    /** Returns what the table says is above an account: its parent, or its own true handle if it is a root. */
+    public static long storedAbove(TableView accounts, long address) {
+        return above(accounts, address, Forest.state(accounts, Keys.addressIndex(address)));
+    }
+
+    /** Returns the same for the address in field 0 of each row. */
+    public static long[] storedAbove(TableView accounts, Rows addresses) {
+        long[] aboves = new long[addresses.size()];
+        // No branch depends on these loads, so their cache misses overlap.
+        for (int row = 0; row < aboves.length; row++) {
+            aboves[row] = Forest.state(accounts, Keys.addressIndex(addresses.get(row, 0)));
+        }
+        for (int row = 0; row < aboves.length; row++) {
+            aboves[row] = above(accounts, addresses.get(row, 0), aboves[row]);
+        }
+        return aboves;
+    }
+
+    /** Returns an attached account's own handle, with as much of its rank as its row tells. */
+    public static long ofAttached(TableView accounts, long address) {
+        return of(address, leastFormerRank(Forest.state(accounts, Keys.addressIndex(address))));
+    }
+
+    /** Orders handles by rank, and then by a hash of the address. No two accounts share a priority. */
+    public static long priority(long handle) {
+        // Each step is one to one on the address's bits.
+        long hash = (handle * 0x9e3779b97f4bL) & ADDRESS_MASK;
+        hash = ((hash ^ (hash >>> (ADDRESS_BITS / 2))) * 0xbf58476d1ce5L) & ADDRESS_MASK;
+        return (long) rank(handle) << ADDRESS_BITS | hash;
+    }
+
+    /** Marks the true handle of a root that is known to stay one when the pass ends. */
+    public static long asSurvivor(long handle) {
+        return handle | SURVIVOR;
+    }
+
+    public static boolean isSurvivor(long handle) {
+        return (handle & SURVIVOR) != 0;
+    }
+
+    public static long address(long handle) {
+        return handle & ADDRESS_MASK;
+    }
+
+    public static boolean isSameAccount(long handle, long other) {
+        return address(handle ^ other) == 0;
+    }
+
+    static long of(long address, int rank) {
+        return (long) rank << RANK_SHIFT | address;
+    }
+
+    static int rank(long handle) {
+        return (int) (handle >>> RANK_SHIFT);
+    }
+
+    private static long above(TableView accounts, long address, long state) {
+        return Forest.isRoot(state)
+                ? of(address, Long.SIZE - Long.numberOfLeadingZeros(Forest.sizeIn(state)))
+                : of(Forest.parent(accounts, Keys.addressIndex(address)), leastFormerRank(state) + 1);
+    }
+
+    private static int leastFormerRank(long state) {
+        return Forest.reference(state) == Forest.NONE ? 1 : 2;
+    }
+}
