@@ -115,15 +115,6 @@ public record Report(
             @Nullable Failure failure,
             int[] damaged,
             @Nullable Finished finished) {
-        public Looping(
-                boolean ready,
-                String activity,
-                boolean waiting,
-                @Nullable Failure failure,
-                @Nullable Finished finished) {
-            this(ready, activity, waiting, failure, new int[0], finished);
-        }
-
         public long finishedBatch() {
             return finished == null ? 0 : finished.batch();
         }

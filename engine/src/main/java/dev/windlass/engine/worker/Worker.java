@@ -160,7 +160,7 @@ public final class Worker {
                 node.platform().scheduler().wallMillis(),
                 partitions.epoch(),
                 partitions.reportInput(),
-                attempt == null ? new Report.Looping(false, "", false, null, null) : attempt.report(),
+                attempt == null ? new Report.Looping(false, "", false, null, new int[0], null) : attempt.report(),
                 node.rpc().unreachableNodes(),
                 node.platform().ledgers().copies(),
                 partitions.replicas().report(),

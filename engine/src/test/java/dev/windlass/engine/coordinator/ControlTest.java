@@ -46,6 +46,17 @@ class ControlTest {
     }
 
     @Test
+    void aPlanKeepsExactlyThePassesThatTheCommitsHold() {
+        Control released =
+                Control.FORMAT.decode(ReleasedSamples.stored("Control", 2)).withOrigin(null);
+        Version lastPass = new Version(released.published() - 3, 2);
+        History history = History.EMPTY.with(released.history().latest().orElseThrow(), lastPass);
+        byte[] stored = Control.FORMAT.encode(released.withHistory(history));
+
+        assertThat(Control.FORMAT.decode(stored).base()).isEqualTo(lastPass);
+    }
+
+    @Test
     void aLoopThatThisReleaseSavedIs() {
         byte[] stored =
                 Control.FORMAT.encode(Control.initial(SHAPE, ClockMode.MANUAL).withCut(CUT));

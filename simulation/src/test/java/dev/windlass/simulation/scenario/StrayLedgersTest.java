@@ -10,6 +10,7 @@ import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Span;
 import dev.windlass.engine.log.Storage;
 import dev.windlass.engine.platform.Platform;
+import dev.windlass.simulation.Rounds;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.platform.SimScratch;
 import dev.windlass.simulation.platform.Site;
@@ -94,7 +95,7 @@ class StrayLedgersTest {
         private int nextRecord;
 
         Run(long seed) {
-            world = new World(seed);
+            world = Rounds.newWorld(seed);
             site = new Site(world, NODES);
             for (int node = 3; node < NODES; node++) {
                 boot(node);
