@@ -6,6 +6,15 @@ package dev.windlass.engine;
  * @param records how many records were accepted into it, repeats included
  * @param supersteps of its longest pass, if it was run in several
  * @param dueAt when it was due to close: its end plus the grace, or the watermark call
+ * @param retryWaitMillis how much of the time from then to its close it waited for nothing but clients' retries
  */
 public record WindowSummary(
-        long window, long start, long end, long records, int supersteps, long dueAt, long closedAt, long publishedAt) {}
+        long window,
+        long start,
+        long end,
+        long records,
+        int supersteps,
+        long dueAt,
+        long closedAt,
+        long publishedAt,
+        long retryWaitMillis) {}

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.network;
 
+import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
@@ -7,9 +8,11 @@ import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.platform.Network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
@@ -60,6 +63,28 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     public void watchCrashes(IntConsumer watcher) {
         crashWatcher = watcher;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on how the connection ends.
+    public CompletableFuture<PortState> tryClientPort(int node) {
+        NodeAddress address = config.known().list().addressOf(node);
+        if (address.equals(NodeAddress.NONE)) {
+            return CompletableFuture.completedFuture(PortState.SILENT);
+        }
+        CompletableFuture<PortState> state = new CompletableFuture<>();
+        ChannelFuture connecting = sockets.connector(sockets.nextThread())
+                .handler(new ChannelInboundHandlerAdapter())
+                .connect(address.host(), address.port(Port.HTTP));
+        connecting.addListener(outcome -> {
+            if (outcome.isSuccess()) {
+                state.complete(PortState.ACCEPTS);
+                connecting.channel().close();
+            } else {
+                state.complete(Sockets.isRefusal(outcome.cause()) ? PortState.REFUSES : PortState.SILENT);
+            }
+        });
+        return state;
     }
 
     @Override

@@ -120,6 +120,17 @@ class NettyNetworkTest {
     }
 
     @Test
+    void aClientPortIsTriedApartFromThePortForPeers() throws Exception {
+        Network asker = start(1);
+        try (ServerSocket _ = config(0).listen(Port.HTTP)) {
+            assertThat(asker.tryClientPort(0).get()).isEqualTo(Network.PortState.ACCEPTS);
+        }
+        start(0);
+
+        assertThat(asker.tryClientPort(0).get()).isEqualTo(Network.PortState.REFUSES);
+    }
+
+    @Test
     void neitherAPeerThatHasNotStartedNorOneThatOnlyHangsUpIsReported() throws Exception {
         Network sender = start(1);
         sender.watchCrashes(crashes::add);

@@ -39,7 +39,8 @@ public final class Backups {
                         commit.totals(),
                         commit.watermarkAt(),
                         commit.closedAt(),
-                        commit.publishedAt()));
+                        commit.publishedAt(),
+                        commit.retryWaitMillis()));
     }
 
     /** Reads the page at {@link Page#FIRST}, or at a position that another page of that window and partition names. */

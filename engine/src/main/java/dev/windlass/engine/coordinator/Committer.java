@@ -188,7 +188,8 @@ final class Committer {
                 totals,
                 closing.watermarkAt(),
                 closing.closedAt(),
-                Math.max(clusterTime, closing.closedAt()));
+                Math.max(clusterTime, closing.closedAt()),
+                closing.retryWaitMillis());
         // A window without passes leaves the base as it is.
         return control.withHistory(control.history().with(commit, control.base()));
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * All that the cluster has decided.
  *
  * @param aliveAt the cluster's time when this was written; it is written again every so often, as a lease
- * @param calmUntil the cluster's time up to which the open windows have had their grace undisturbed, or 0
+ * @param delays what the open windows wait for, once there has been a plan on the wall clock
  * @param lastWithInput the latest published window that had input, however long ago it expired
  * @param underway the work that every partition has stored, and that is not published
  * @param origin the backup that the cluster starts from, if any
@@ -26,7 +26,7 @@ record Control(
         long term,
         int coordinator,
         long aliveAt,
-        long calmUntil,
+        Delays.@Nullable Saved delays,
         Plan plan,
         Watermark watermark,
         History history,
@@ -47,7 +47,7 @@ record Control(
                 0,
                 -1,
                 0,
-                0,
+                null,
                 Plan.none(shape),
                 new Watermark(clock, 0, List.of()),
                 History.EMPTY,
@@ -83,26 +83,19 @@ record Control(
                 .orLater(origin != null && origin.empty() ? Version.endOf(origin.window()) : Version.EMPTY);
     }
 
+    /** A release that saved no delays leaves an outage that began with its last write. */
     Control claimedBy(int node) {
+        boolean unsaved = delays == null && plan.epoch() > 0 && watermark.clock() == ClockMode.WALL;
+        Delays.Saved known = unsaved ? Delays.Saved.beginningAt(aliveAt) : delays;
         return new Control(
-                term + 1, node, aliveAt, calmUntil, plan, watermark, history, lastWithInput, underway, holds, origin);
+                term + 1, node, aliveAt, known, plan, watermark, history, lastWithInput, underway, holds, origin);
     }
 
     /** Holds age by at most a lease, so that neither an outage nor a jump of the clock uses them up. */
-    Control withAliveAt(long time, long nextCalmUntil) {
+    Control withAliveAt(long time, Delays.@Nullable Saved nextDelays) {
         Holds older = holds.olderBy(Math.clamp(time - aliveAt, 0, Coordinator.LEASE_MILLIS));
         return new Control(
-                term,
-                coordinator,
-                time,
-                nextCalmUntil,
-                plan,
-                watermark,
-                history,
-                lastWithInput,
-                underway,
-                older,
-                origin);
+                term, coordinator, time, nextDelays, plan, watermark, history, lastWithInput, underway, older, origin);
     }
 
     /** Notes that the job has gained archives, so that the old one is refused from now on. Its unpublished work runs again. */
@@ -120,7 +113,7 @@ record Control(
                 term,
                 coordinator,
                 aliveAt,
-                calmUntil,
+                delays,
                 next,
                 watermark,
                 history,
@@ -132,7 +125,7 @@ record Control(
 
     Control withWatermark(Watermark next) {
         return new Control(
-                term, coordinator, aliveAt, calmUntil, plan, next, history, lastWithInput, underway, holds, origin);
+                term, coordinator, aliveAt, delays, plan, next, history, lastWithInput, underway, holds, origin);
     }
 
     Control withCut(Attachment.Cut next) {
@@ -151,12 +144,12 @@ record Control(
 
     Control withHolds(Holds next) {
         return new Control(
-                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, underway, next, origin);
+                term, coordinator, aliveAt, delays, plan, watermark, history, lastWithInput, underway, next, origin);
     }
 
     Control withOrigin(@Nullable Origin next) {
         return new Control(
-                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, underway, holds, next);
+                term, coordinator, aliveAt, delays, plan, watermark, history, lastWithInput, underway, holds, next);
     }
 
     Control withHistory(History next) {
@@ -168,7 +161,7 @@ record Control(
                 term,
                 coordinator,
                 aliveAt,
-                calmUntil,
+                delays,
                 plan,
                 watermark.afterPublishing(next.published()),
                 next,
@@ -183,6 +176,6 @@ record Control(
 
     private Control withUnderway(Underway next) {
         return new Control(
-                term, coordinator, aliveAt, calmUntil, plan, watermark, history, lastWithInput, next, holds, origin);
+                term, coordinator, aliveAt, delays, plan, watermark, history, lastWithInput, next, holds, origin);
     }
 }

@@ -53,13 +53,15 @@ final class Coordinator {
     private final Planner planner;
     private final Placement placement;
     private final Budget budget;
-    private final WallCloser wallCloser;
     private final HistoryPages pages;
     private final Signal news;
     private final Signal decided;
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
-    private final long soleFrom;
+    private final Succession succession;
     private Committer committer;
+
+    /** Exists once there is a plan on the wall clock, and the time is known. */
+    private @Nullable WindowCloser closer;
 
     /** Passes that have finished near a close. They go with the next write, so that they do not hold up the commit. */
     private @Nullable Passes unstoredPasses;
@@ -75,17 +77,24 @@ final class Coordinator {
     /**
      * How a node came into office.
      *
+     * @param predecessorHeardAt when its last directive came
      * @param claimedAt when the write began that made it the coordinator
      * @param soleFrom when the lease of every earlier coordinator has run out
      */
-    record Succession(int predecessor, long claimedAt, long soleFrom, Directive.Starvation starvation) {}
+    record Succession(
+            int predecessor,
+            long predecessorHeardAt,
+            long claimedAt,
+            long soleFrom,
+            Directive.Starvation starvation,
+            ClientPorts ports) {}
 
     Coordinator(NodeContext node, Cell<Control> cell, Succession succession) {
         this.node = node;
         this.fibers = node.fibers();
         this.cell = cell;
         this.wroteAt = succession.claimedAt();
-        this.soleFrom = succession.soleFrom();
+        this.succession = succession;
         this.roster = new Roster(fibers::now, node.lineup(), succession.predecessor(), succession.starvation());
         this.tenure = new Tenure(roster, node.id());
         this.committer = new Committer(node, roster);
@@ -101,7 +110,6 @@ final class Coordinator {
                 () -> wroteAt);
         this.blame = new Blame(roster);
         this.planner = new Planner(node, roster, new Membership(roster, blame), placement, budget);
-        this.wallCloser = new WallCloser(fibers, node.settings(), roster, herald);
         this.pages = new HistoryPages(fibers, node.platform().metadata());
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
@@ -132,7 +140,11 @@ final class Coordinator {
 
     void hear(int sender, Report report) {
         if (report.term() == cell.value().term()) {
+            long arrivedAt = fibers.now();
             roster.hear(sender, report);
+            if (closer != null && !roster.isDown(sender) && roster.heardAt(sender) >= arrivedAt) {
+                closer.noteReport(sender, report, cell.value());
+            }
             wake();
             decided.raise();
         }
@@ -245,7 +257,7 @@ final class Coordinator {
         Control control = cell.value();
         long dueBelow = control.watermark().clock() == ClockMode.MANUAL
                 ? control.watermark().firstOpen()
-                : wallCloser.dueBelow(control, clusterTime());
+                : WindowCloser.dueBelow(control, node.settings(), clusterTime());
         return !planner.isCancelled()
                 && !planner.awaitsRetry()
                 && (committer.batch() != null || control.published() + 1 < dueBelow);
@@ -260,6 +272,7 @@ final class Coordinator {
                 committer.batch(),
                 planner.failure(),
                 planner.isCancelled(),
+                closer == null ? "until the cluster has started" : closer.reasonToWait(),
                 budget.reserves(placement.unprotected()),
                 leastEcho);
     }
@@ -272,7 +285,7 @@ final class Coordinator {
         while (!proposals.isEmpty()) {
             next = proposals.remove().apply(next);
         }
-        next = wallCloser.advance(next);
+        next = withClosings(next);
         budget.review(stored);
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
@@ -298,6 +311,24 @@ final class Coordinator {
         } else if (!next.equals(stored)) {
             unstoredPasses = next.passes();
         }
+    }
+
+    /** Before the first plan there is no ingest, and so nothing that it could delay. */
+    private Control withClosings(Control control) {
+        Watermark watermark = control.watermark();
+        if (watermark.clock() == ClockMode.MANUAL || !roster.hearsMajorityOfVoters()) {
+            return control;
+        }
+        if (control.plan().epoch() == 0) {
+            long below = WindowCloser.dueBelow(control, node.settings(), clusterTime());
+            return below > watermark.firstOpen()
+                    ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, clusterTime()))
+                    : control;
+        }
+        if (closer == null) {
+            closer = new WindowCloser(node, roster, herald, control, succession);
+        }
+        return closer.advance(control);
     }
 
     private boolean canWait(Control stored, Control next) {
@@ -343,14 +374,14 @@ final class Coordinator {
     private void write(Control next) {
         boolean seenByReaders = next.published() != cell.value().published()
                 || !Objects.equals(next.origin(), cell.value().origin());
-        if (seenByReaders && fibers.now() < soleFrom) {
-            fibers.sleep(soleFrom - fibers.now());
+        if (seenByReaders && fibers.now() < succession.soleFrom()) {
+            fibers.sleep(succession.soleFrom() - fibers.now());
         }
         if (seenByReaders) {
             shownVersion = cell.version() + 1;
         }
         long start = fibers.now();
-        cell.update(_ -> next.withAliveAt(clusterTime(), wallCloser.calmUntil(next, clusterTime())));
+        cell.update(_ -> next.withAliveAt(clusterTime(), closer == null ? next.delays() : closer.save()));
         wroteAt = start;
         decided.raise();
     }

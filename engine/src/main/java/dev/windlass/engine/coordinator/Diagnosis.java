@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Puts the coordinator's knowledge into a {@link ClusterStatus}.
  *
  * @param failure why the last attempt at the next window failed, if it did
+ * @param reasonToWait why the first open window is open, if it is due and under no hold
  * @param leastEcho a member is up only if it has answered the directive with this sequence, or a later one
  */
 record Diagnosis(
@@ -29,6 +30,7 @@ record Diagnosis(
         @Nullable Batch batch,
         Report.@Nullable Failure failure,
         boolean cancelled,
+        String reasonToWait,
         ClusterStatus.Reserves reserves,
         long leastEcho) {
     static final long ANY_ECHO = 0;
@@ -56,9 +58,9 @@ record Diagnosis(
                                 .map(report -> report.input().backlogBytes())
                                 .orElse(0L))
                         .sum(),
-                reserves.shortage() == null
-                        ? blocker(clusterTime)
-                        : reserves.shortage().refusal() + ". " + blocker(clusterTime),
+                (reserves.shortage() == null ? "" : reserves.shortage().refusal() + ". ")
+                        + doubtfulClock()
+                        + blocker(clusterTime),
                 reserves,
                 nodes,
                 failure != null && failure.ofJob() && !cancelled ? failure.message() : "");
@@ -119,6 +121,22 @@ record Diagnosis(
                 : Optional.of("is " + report.loop().activity());
     }
 
+    /** Names a clock that has jumped, if enough have to put the cluster's time in doubt. */
+    private String doubtfulClock() {
+        if (control.watermark().clock() == ClockMode.MANUAL || !roster.isTimeInDoubt()) {
+            return "";
+        }
+        return roster.nodes()
+                .boxed()
+                .flatMap(node -> roster.live(node).map(Report::clockJumpMillis).filter(jump -> jump != 0).stream()
+                        .map(jump ->
+                                "The clock of node %d has jumped %d s %s, and is followed only once that has lasted. "
+                                        .formatted(
+                                                node, Math.round(Math.abs(jump) / 1e3), jump > 0 ? "ahead" : "back")))
+                .findFirst()
+                .orElse("");
+    }
+
     private String blocker(long clusterTime) {
         long next = control.published() + 1;
         if (control.origin() != null && control.progress().isRestoring()) {
@@ -174,7 +192,7 @@ record Diagnosis(
                         .filter(hold -> hold.firstOpen() <= window)
                         .map(hold -> "by the hold '" + hold.name() + "', which expires in "
                                 + Math.ceilDiv(hold.leftMillis(), 1_000) + " s unless it is renewed")
-                        .orElse("for input that an outage or push-back has delayed");
+                        .orElse(reasonToWait);
     }
 
     /** Names the first member that is silent, or of which there is something to say. */

@@ -25,12 +25,14 @@ public final class Election {
     private final Fibers fibers;
     private final Shape shape;
     private final Vacancies vacancies;
+    private final ClientPorts ports;
     private @Nullable Coordinator coordinator;
 
     private Election(NodeContext node) {
         this.node = node;
         this.fibers = node.fibers();
         this.shape = Shape.of(node.settings(), node.catalog().job());
+        this.ports = new ClientPorts(fibers, node.platform().network());
         this.vacancies = new Vacancies(node, shape);
     }
 
@@ -65,6 +67,9 @@ public final class Election {
     }
 
     private void noteCrash(int other) {
+        if (node.id() < node.lineup().voters()) {
+            ports.watch(other);
+        }
         inOffice(it -> it.noteCrash(other));
         vacancies.noteCrash(other);
     }
@@ -90,10 +95,12 @@ public final class Election {
         Cell<Control> cell = vacancy.cell();
         var succession = new Coordinator.Succession(
                 cell.value().coordinator(),
+                node.view().lastHeardFrom(cell.value().coordinator()),
                 fibers.now(),
                 vacancy.leaseEnd(),
                 new Directive.Starvation(
-                        vacancies.patience(), node.view().starvation().signs()));
+                        vacancies.patience(), node.view().starvation().signs()),
+                ports);
         cell.update(control -> control.claimedBy(node.id()).withShape(shape));
         LOG.info(
                 "Node {} is the coordinator for term {}",

@@ -117,7 +117,10 @@ final class Herald {
                 sequence,
                 wantsReport,
                 roster.hearsMajorityOfVoters()
-                        ? new Directive.Authority(clusterTime(), node.fibers().now() - wroteAt.getAsLong())
+                        ? new Directive.Authority(
+                                clusterTime(),
+                                roster.latestTime().orElseThrow(),
+                                node.fibers().now() - wroteAt.getAsLong())
                         : null,
                 roster.patience().describe(),
                 decided.progress(),

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -62,7 +63,6 @@ final class Roster {
                 patience.noteAnswer(node, entry.health.silentRounds());
             }
             entry.health.noteAnswer();
-            entry.crashedAt = Long.MAX_VALUE;
             entry.nextEcho = report.echo() + 1;
             entry.heardAt = millis.getAsLong();
         } else if (last == null || report.incarnation() != last.incarnation() || report.sequence() <= last.sequence()) {
@@ -79,12 +79,6 @@ final class Roster {
     void noteCrash(int node, long nextSequence) {
         entry(node).health.noteCrash();
         entry(node).nextEcho = nextSequence;
-        entry(node).crashedAt = Math.min(entry(node).crashedAt, millis.getAsLong());
-    }
-
-    /** Returns when a node that has not answered since was found to have crashed, or {@link Long#MAX_VALUE}. */
-    long crashedAt(int node) {
-        return entry(node).crashedAt;
     }
 
     /** Gives up the nodes that have been silent for too long. */
@@ -180,16 +174,32 @@ final class Roster {
                 > voters;
     }
 
-    /** Returns the median of the live voters' clocks, once a majority of them is heard. */
+    /** Returns the median of the live voters' clocks, once a majority is heard. A clock in doubt counts with its earlier time. */
     OptionalLong clusterTime() {
+        return timeAt(medianOffset(Math::min));
+    }
+
+    /** Like {@link #clusterTime}, but a clock in doubt counts with its later time. */
+    OptionalLong latestTime() {
+        return timeAt(medianOffset(Math::max));
+    }
+
+    boolean isTimeInDoubt() {
+        return !medianOffset(Math::min).equals(medianOffset(Math::max));
+    }
+
+    private OptionalLong timeAt(OptionalLong offset) {
+        return offset.isPresent() ? OptionalLong.of(millis.getAsLong() + offset.getAsLong()) : offset;
+    }
+
+    private OptionalLong medianOffset(LongBinaryOperator choice) {
         long[] offsets = IntStream.range(0, lineup.voters())
                 .filter(node -> live(node).isPresent())
-                .mapToLong(node -> entry(node).clockOffset)
+                .mapToLong(node -> entry(node).clockOffset
+                        + choice.applyAsLong(0, live(node).orElseThrow().clockJumpMillis()))
                 .sorted()
                 .toArray();
-        return hearsMajorityOfVoters()
-                ? OptionalLong.of(millis.getAsLong() + offsets[(offsets.length - 1) / 2])
-                : OptionalLong.empty();
+        return hearsMajorityOfVoters() ? OptionalLong.of(offsets[(offsets.length - 1) / 2]) : OptionalLong.empty();
     }
 
     private Entry entry(int node) {
@@ -207,7 +217,6 @@ final class Roster {
 
         long nextEcho;
         long heardAt;
-        long crashedAt = Long.MAX_VALUE;
         long clockOffset;
 
         Entry(NodeHealth health, long heardAt) {

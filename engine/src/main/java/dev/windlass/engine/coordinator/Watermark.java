@@ -15,17 +15,18 @@ record Watermark(ClockMode clock, long firstOpen, List<Closing> closings) {
     private static final int MAX_CLOSINGS = 256;
 
     /** The closing of the windows before {@code below}. The times are those of {@link Commit}. */
-    record Closing(long below, long watermarkAt, long closedAt) {}
+    record Closing(long below, long watermarkAt, long closedAt, long retryWaitMillis) {}
 
+    /** Closes windows that have waited for no retries. */
     Watermark closedBelow(long window, long watermarkAt, long closedAt) {
+        return with(new Closing(window, watermarkAt, closedAt, 0));
+    }
+
+    Watermark with(Closing closing) {
         List<Closing> all = new ArrayList<>(closings);
-        if (all.size() < MAX_CLOSINGS) {
-            all.add(new Closing(window, watermarkAt, closedAt));
-        } else {
-            Closing last = all.removeLast();
-            all.add(new Closing(window, last.watermarkAt(), last.closedAt()));
-        }
-        return new Watermark(clock, window, all);
+        Closing timed = all.size() < MAX_CLOSINGS ? closing : all.removeLast();
+        all.add(new Closing(closing.below(), timed.watermarkAt(), timed.closedAt(), timed.retryWaitMillis()));
+        return new Watermark(clock, closing.below(), all);
     }
 
     Closing closingOf(long window) {

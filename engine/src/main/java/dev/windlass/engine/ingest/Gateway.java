@@ -1,14 +1,18 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.wire.Message;
+import java.util.stream.LongStream;
 
 /** Takes a client's submissions to the owners of their keys. Its methods are for threads that are not fibers. */
 public final class Gateway {
+    private static final int SAMPLED_RECORDS = 31;
+
     private final NodeContext node;
     private final Outstanding outstanding;
     private final Credit credit;
@@ -26,12 +30,24 @@ public final class Gateway {
     public Verdict submit(Submission submission) {
         Submit request = new Submit(partitionOf(submission.key()), submission);
         long[] windows = Part.windowsOf(submission.records(), _ -> true, node.settings());
-        return node.fibers().enter(() -> outstanding.during(submission.key(), windows, () -> callOwner(request)));
+        long medianTime = medianTimeOf(submission.records());
+        return node.fibers()
+                .enter(() -> outstanding.during(submission.key(), windows, medianTime, () -> callOwner(request)));
     }
 
     /** Notes that the batch with this key has been turned away before it was read. It does not block. */
     public void noteRefusedUnread(String key) {
         node.fibers().spawn(() -> node.rpc().tell(keeperOf(key), new RefusedUnread(key)));
+    }
+
+    private static long medianTimeOf(Rows records) {
+        int samples = Math.min(SAMPLED_RECORDS, records.size());
+        return LongStream.range(0, samples)
+                .map(sample -> records.get((int) (sample * records.size() / samples), 0))
+                .sorted()
+                .skip(samples / 2)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** An owner may be missing, or unable to log, just because of a shortage. */

@@ -258,7 +258,7 @@ public final class InputLog implements AutoCloseable {
         Progress progress = node.view().progress();
         boolean manual = progress.clock() == ClockMode.MANUAL;
         long current =
-                manual ? progress.firstOpen() : settings.windowOf(node.view().clusterTime());
+                manual ? progress.firstOpen() : settings.windowOf(node.view().latestTime());
         long untilTime =
                 Math.max(settings.startOf(current + settings.futureWindows() + 1), manual ? submission.untilTime() : 0);
         return new Verdict(

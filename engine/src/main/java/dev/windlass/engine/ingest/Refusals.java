@@ -1,50 +1,66 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.protocol.Report;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The batches that a node has turned away and expects back, by their idempotency keys. */
 final class Refusals {
-    /** Stands for no window, and for no time. */
-    static final long NONE = Long.MAX_VALUE;
+    /** Stands for no window. */
+    static final long NONE = Report.Delayed.NONE;
 
-    /** Further batches are remembered together, as one that has not been read. That takes 20 MB at most. */
-    private static final int MAX_KEYS = 1 << 16;
+    /** Further batches are remembered together, as one that has not been read. A key takes about 300 bytes. */
+    private static final int HEAP_BYTES_PER_KEY = 16 << 10;
+
+    private static final int LEAST_KEYS = 1 << 12;
 
     private static final String ALL_OTHERS = "";
 
     private final LongSupplier monotonicMillis;
+    private final Supplier<Since> present;
+    private final long maxKeys;
     private final Map<String, Refusal> byKey = new HashMap<>();
     private final NavigableMap<Long, Long> bytesByWindow = new TreeMap<>();
 
     /**
      * @param window the first that the batch needs, or {@link #NONE} if nobody has read it
-     * @param unreadSince the cluster's time when it was first turned away, or {@link #NONE} if somebody has read it
+     * @param unreadSince when it was first turned away, unless somebody has read it
      * @param bytes the room that it needs on this node
      * @param until the monotonic time at which it is given up
      */
-    private record Refusal(long window, long unreadSince, long bytes, long until) {}
+    private record Refusal(long window, @Nullable Since unreadSince, long bytes, long until) {}
 
-    Refusals(LongSupplier monotonicMillis) {
+    /** A moment, named by the last directive that this node had heard. */
+    record Since(long term, long sequence) {
+        long sequenceIn(long currentTerm) {
+            return term == currentTerm ? sequence : 0;
+        }
+    }
+
+    Refusals(LongSupplier monotonicMillis, Supplier<Since> present, long heapBytes) {
+        this.maxKeys = Math.max(LEAST_KEYS, heapBytes / HEAP_BYTES_PER_KEY);
+        this.present = present;
         this.monotonicMillis = monotonicMillis;
     }
 
-    void add(String key, long window, long bytes, long waitMillis, long clusterTime) {
+    void add(String key, long window, long bytes, long waitMillis) {
         if (hasRoomFor(key)) {
-            put(key, new Refusal(window, NONE, bytes, monotonicMillis.getAsLong() + waitMillis));
+            put(key, new Refusal(window, null, bytes, monotonicMillis.getAsLong() + waitMillis));
         } else {
-            addUnread(key, waitMillis, clusterTime);
+            addUnread(key, waitMillis);
         }
     }
 
     /** What an earlier refusal has shown of the batch still holds. */
-    void addUnread(String key, long waitMillis, long clusterTime) {
+    void addUnread(String key, long waitMillis) {
         String kept = hasRoomFor(key) ? key : ALL_OTHERS;
-        Refusal known = byKey.getOrDefault(kept, new Refusal(NONE, clusterTime, 0, 0));
+        Refusal known = byKey.getOrDefault(kept, new Refusal(NONE, present.get(), 0, 0));
         put(
                 kept,
                 new Refusal(
@@ -75,8 +91,9 @@ final class Refusals {
         return byKey.values().stream().mapToLong(Refusal::window).reduce(NONE, Math::min);
     }
 
-    long unreadSince() {
-        return byKey.values().stream().mapToLong(Refusal::unreadSince).reduce(NONE, Math::min);
+    /** Returns when each batch that nobody has read was first turned away. */
+    Stream<Since> unread() {
+        return byKey.values().stream().flatMap(refusal -> Stream.ofNullable(refusal.unreadSince()));
     }
 
     /** Returns the room that the batches of earlier windows need. */
@@ -87,7 +104,7 @@ final class Refusals {
     }
 
     private boolean hasRoomFor(String key) {
-        return byKey.size() < MAX_KEYS || byKey.containsKey(key);
+        return byKey.size() < maxKeys || byKey.containsKey(key);
     }
 
     private void put(String key, Refusal refusal) {

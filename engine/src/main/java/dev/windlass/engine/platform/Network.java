@@ -1,5 +1,6 @@
 package dev.windlass.engine.platform;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /**
@@ -23,6 +24,17 @@ public interface Network {
      * returns quickly.
      */
     void watchCrashes(IntConsumer watcher);
+
+    /** Tries to connect to the port on which a node serves clients, and sends nothing. The answer comes within seconds. */
+    CompletableFuture<PortState> tryClientPort(int node);
+
+    /** What has become of an attempt to connect. */
+    enum PortState {
+        ACCEPTS,
+        REFUSES,
+        /** The attempt has ended in any other way. */
+        SILENT
+    }
 
     /** Frames in one lane never queue behind frames in the other. */
     enum Lane {

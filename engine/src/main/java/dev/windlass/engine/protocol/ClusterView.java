@@ -28,6 +28,7 @@ public final class ClusterView {
     private final EngineSettings settings;
     private final Fibers fibers;
     private final Signal changed;
+    private final SteadyClock latestTime;
     private Plan plan;
     private Progress progress;
     private @Nullable Commit latest;
@@ -46,6 +47,7 @@ public final class ClusterView {
         this.settings = settings;
         this.fibers = fibers;
         this.changed = new Signal(fibers);
+        this.latestTime = new SteadyClock(fibers::now);
         this.plan = Plan.none(shape);
         this.progress = new Progress(0, settings.clock(), 0, CarriedState.NO_WINDOW, 0, null);
     }
@@ -69,6 +71,7 @@ public final class ClusterView {
         if (authority != null) {
             contactUntil = fibers.now() - authority.ageMillis() + CONTACT_MILLIS;
             clusterTimeOffset = authority.clusterTime() - fibers.now();
+            latestTime.read(authority.latestTime());
         }
         Plan offered = directive.plan();
         if (offered != null && offered.epoch() > plan.epoch()) {
@@ -129,6 +132,11 @@ public final class ClusterView {
         return progress.clock() == ClockMode.WALL && isNearCloseOf(progress.published() + 1);
     }
 
+    /** Returns when a node's last directive came, if it sent the latest, and otherwise a time long ago. */
+    public long lastHeardFrom(int node) {
+        return node == coordinator ? heardAt : Long.MIN_VALUE / 2;
+    }
+
     public boolean isInContact() {
         return fibers.now() < contactUntil;
     }
@@ -140,8 +148,14 @@ public final class ClusterView {
                 && Arrays.stream(downNodes).noneMatch(down -> down == node);
     }
 
+    /** Returns the cluster's time as last heard, which is too early if that message had been waiting. */
     public long clusterTime() {
         return fibers.now() + clusterTimeOffset;
+    }
+
+    /** Returns the latest that the cluster's time may be, whatever old messages and doubtful clocks say. */
+    public long latestTime() {
+        return latestTime.latestTime();
     }
 
     private boolean isNearCloseOf(long window) {

@@ -6,6 +6,7 @@ import java.util.List;
  * The publication of one window with input, or of a run of empty ones.
  *
  * @param watermarkAt when a client's call closed them, or {@link #BY_WALL_CLOCK}
+ * @param retryWaitMillis for how long before their close they waited for nothing but clients' retries
  */
 public record Commit(
         long first,
@@ -15,7 +16,8 @@ public record Commit(
         List<Total> totals,
         long watermarkAt,
         long closedAt,
-        long publishedAt) {
+        long publishedAt,
+        long retryWaitMillis) {
     public static final long BY_WALL_CLOCK = Long.MIN_VALUE;
 
     /** The published value of an aggregate. */

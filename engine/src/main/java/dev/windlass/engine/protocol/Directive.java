@@ -50,8 +50,13 @@ public record Directive(
                 granted);
     }
 
-    /** What lets a node serve clients. {@code ageMillis} is how long ago the coordinator last proved its office. */
-    public record Authority(long clusterTime, long ageMillis) {}
+    /**
+     * What lets a node serve clients.
+     *
+     * @param latestTime later than the cluster's time while a jump of its clocks is in doubt
+     * @param ageMillis how long ago the coordinator last proved its office
+     */
+    public record Authority(long clusterTime, long latestTime, long ageMillis) {}
 
     /**
      * What a voter, and the next coordinator, must know about a lack of CPU in the cluster.

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence counts this process's reports
  * @param term of the last directive that the node heard
  * @param echo the sequence of that directive
+ * @param wallMillis the time by its {@link SteadyClock}
+ * @param clockJumpMillis how far its wall clock has jumped from that, while the jump is in doubt
  * @param epoch of the plan to which {@code input} and {@code loop} refer
  * @param unreachable the nodes that it needs and cannot reach
  * @param replicas the partitions of whose state it has a copy
@@ -31,6 +33,7 @@ public record Report(
         long term,
         long echo,
         long wallMillis,
+        long clockJumpMillis,
         long epoch,
         Input input,
         Looping loop,
@@ -49,7 +52,7 @@ public record Report(
         return term != earlier.term
                 || epoch != earlier.epoch
                 || input.accepting != earlier.input.accepting
-                || input.delayed.firstWindow != earlier.input.delayed.firstWindow
+                || input.delayed.hasSettledFirstOf(earlier.input.delayed)
                 || input.sealedBelow != earlier.input.sealedBelow
                 || input.listedBelow() != earlier.input.listedBelow()
                 || loop.ready != earlier.loop.ready
@@ -89,14 +92,34 @@ public record Report(
     }
 
     /**
-     * The batches that the node knows to be on their way. {@link Long#MAX_VALUE} stands for no window and no time.
+     * The batches that the node knows to be on their way.
      *
      * @param any whether it is holding up a batch, or expects one back that was turned away
-     * @param firstWindow the first due window that any of them needs
-     * @param unreadSince the cluster's time at which the oldest that nobody has read was first turned away
-     * @param arriving the input that it has logged in the last second, behind which more may be queued
+     * @param refusedWindow the first window that a batch needs which it expects back
+     * @param queuedWindow the first open window from which most of a batch was, that came old and within the last second
+     * @param pending the batches that it has not dealt with and that may be for a due window, the oldest for each, by window
+     * @param watchedMillis for how long this process has been keeping track
      */
-    public record Delayed(boolean any, long firstWindow, long unreadSince, List<WindowCount> arriving) {}
+    public record Delayed(
+            boolean any, long refusedWindow, long queuedWindow, List<Pending> pending, long watchedMillis) {
+        /** Stands for no window. */
+        public static final long NONE = Long.MAX_VALUE;
+
+        /** Returns the first window that a batch may need which came before a directive, and is still pending. */
+        public long firstPendingBefore(long sequence) {
+            return pending.stream()
+                    .filter(batch -> batch.since() < sequence)
+                    .mapToLong(Pending::window)
+                    .reduce(NONE, Math::min);
+        }
+
+        private boolean hasSettledFirstOf(Delayed earlier) {
+            return !earlier.pending.isEmpty() && !pending.contains(earlier.pending.getFirst());
+        }
+    }
+
+    /** A batch that may have records from that window on. It came after the directive with the sequence {@code since}. */
+    public record Pending(long window, long since) {}
 
     /**
      * The node's attempt in this epoch.

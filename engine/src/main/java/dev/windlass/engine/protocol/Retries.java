@@ -1,14 +1,14 @@
 package dev.windlass.engine.protocol;
 
-/** How soon a client is expected to send a batch that the cluster has delayed. Windows wait no longer. */
+/** The client's part in the promise that no record is late through the cluster's fault. Windows wait no longer. */
 public final class Retries {
-    /** After a refusal or a broken connection: the second for which clients are told to wait, and the retry itself. */
-    public static final long AFTER_REFUSAL_MILLIS = 2_000;
+    /** A client gives up on a request after this long, and then avoids that node until it answers again. */
+    public static final long TIMEOUT_MILLIS = 4_000;
 
-    /** After sending it to a node that stays silent: a time-out of 4 s, and the retry elsewhere. */
-    public static final long AFTER_SILENCE_MILLIS = 5_000;
+    /** It sends the request again within 2 s of a time-out or a refusal. The rest is for the request to arrive. */
+    public static final long RETRY_MILLIS = 2_250;
 
-    /** After the verdict on the batch ahead of it in the client's queue. */
+    /** It sends the next batch of its queue within this time of a verdict. */
     public static final long NEXT_IN_QUEUE_MILLIS = 1_000;
 
     private Retries() {}

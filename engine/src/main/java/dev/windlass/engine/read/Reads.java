@@ -196,6 +196,7 @@ public final class Reads {
                 commit.supersteps(),
                 dueAt,
                 commit.closedAt(),
-                commit.publishedAt());
+                commit.publishedAt(),
+                Math.min(commit.retryWaitMillis(), Math.max(0, commit.closedAt() - dueAt)));
     }
 }

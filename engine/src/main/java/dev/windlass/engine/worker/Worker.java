@@ -11,6 +11,7 @@ import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.SteadyClock;
 import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.wire.Request;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public final class Worker {
     private final Permits soleAttempt;
     private final Signal changed;
     private final Pace pace;
+    private final SteadyClock clock;
     private final OwnerDesk desk;
     private @Nullable Attempt attempt;
     private long reportSequence;
@@ -47,6 +49,7 @@ public final class Worker {
         this.soleAttempt = new Permits(node.fibers(), 1);
         this.changed = new Signal(node.fibers());
         this.pace = new Pace(node.fibers(), node.platform().scheduler());
+        this.clock = new SteadyClock(node.fibers()::now);
         this.partitions = new OwnedPartitions(node, changed, this::noteChange);
         node.rpc().serveNotices(Directive.class, this::follow);
         node.rpc().serveAtOnce(Frame.class, this::receive);
@@ -151,13 +154,15 @@ public final class Worker {
     }
 
     private Report report() {
+        clock.read(node.platform().scheduler().wallMillis());
         return new Report(
                 incarnation,
                 node.catalog().job().build(),
                 ++reportSequence,
                 view.term(),
                 view.sequence(),
-                node.platform().scheduler().wallMillis(),
+                clock.time(),
+                clock.jumpMillis(),
                 partitions.epoch(),
                 partitions.reportInput(),
                 attempt == null ? new Report.Looping(false, "", false, null, new int[0], null) : attempt.report(),

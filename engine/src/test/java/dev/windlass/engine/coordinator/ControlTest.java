@@ -21,7 +21,7 @@ class ControlTest {
         assertThat(control.cut()).isNull();
         assertThat(control.term()).isEqualTo(1);
         assertThat(control.watermark())
-                .isEqualTo(new Watermark(ClockMode.MANUAL, 20, List.of(new Watermark.Closing(21, 22, 23))));
+                .isEqualTo(new Watermark(ClockMode.MANUAL, 20, List.of(new Watermark.Closing(21, 22, 23, 0))));
     }
 
     @Test

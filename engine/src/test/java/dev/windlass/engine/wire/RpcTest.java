@@ -190,6 +190,11 @@ class RpcTest {
         }
 
         @Override
+        public CompletableFuture<PortState> tryClientPort(int node) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void watchCrashes(IntConsumer watcher) {
             crashWatcher = watcher;
         }

@@ -32,7 +32,7 @@ public record Description(
         List<String> denyList,
         List<Watchlists.Watchlist> watchlists,
         List<Watchlists.Owner> watchlistOwners) {
-    public static final int FORMAT = 2;
+    public static final int FORMAT = 3;
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -56,6 +56,9 @@ public record Description(
             }
             if (format == 1) {
                 tree.withArrayProperty("watchlist_owners");
+            }
+            if (format < 3) {
+                tree.withObjectProperty("commit").put("retry_wait_millis", 0);
             }
             return MAPPER.treeToValue(tree, Description.class);
         } catch (JacksonException e) {

@@ -25,7 +25,8 @@ record Windows(Backend backend) {
             int supersteps,
             long dueAt,
             long closedAt,
-            long publishedAt) {}
+            long publishedAt,
+            long retryWaitMs) {}
 
     void latest(Call call, Reply reply) throws InterruptedException {
         Duration wait = waitOf(call);
@@ -51,7 +52,8 @@ record Windows(Backend backend) {
                 summary.supersteps(),
                 summary.dueAt(),
                 summary.closedAt(),
-                summary.publishedAt());
+                summary.publishedAt(),
+                summary.retryWaitMillis());
     }
 
     /** Returns the latest window, once there is one. It polls, because the first window's number is not known. */

@@ -34,7 +34,7 @@ class BackupFolderTest {
             new TreeMap<>(),
             5_000,
             new Shape(2, 60_000, 3, List.of("log[1]")),
-            new Commit(9, 9, 1, 1, List.of(), 0, 0, 0),
+            new Commit(9, 9, 1, 1, List.of(), 0, 0, 0, 0),
             List.of(),
             List.of(),
             List.of());
@@ -85,8 +85,8 @@ class BackupFolderTest {
 
     @Test
     void aNewerFormatIsRefusedWhateverElseItHolds() throws IOException {
-        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 3, \"other\": true}");
-        assertThat(verify().err()).contains("has format 3, and this release of Windlass reads format 2");
+        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 4, \"other\": true}");
+        assertThat(verify().err()).contains("has format 4, and this release of Windlass reads format 3");
     }
 
     @Test

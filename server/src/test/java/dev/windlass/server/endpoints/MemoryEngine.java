@@ -107,7 +107,8 @@ final class MemoryEngine implements Engine {
             }
         }
         long records = inputOf(window).stream().mapToLong(Rows::size).sum();
-        return new WindowSummary(window, settings.startOf(window), settings.startOf(window + 1), records, 0, 1, 2, 3);
+        return new WindowSummary(
+                window, settings.startOf(window), settings.startOf(window + 1), records, 0, 1, 2, 3, 0);
     }
 
     @Override

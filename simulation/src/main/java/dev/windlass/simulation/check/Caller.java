@@ -5,7 +5,9 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.World;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -16,11 +18,17 @@ final class Caller {
     private static final int PATIENCE_MILLIS = 3_000;
     private static final int MAX_BACK_OFF_MILLIS = 400;
 
+    // The longest that a client may take, if its records are never to be late.
+    private static final int SLOWEST_PATIENCE_MILLIS = 4_000;
+    private static final int SLOWEST_RETRY_MILLIS = 2_000;
+
     /** Longer than a call's few seconds and any pause of its node together. */
     private static final long MAX_CALL_MICROS = 45_000_000;
 
     private final Cluster cluster;
     private final World world;
+    private final Set<Integer> silentNodes = new HashSet<>();
+    private boolean isSlowest;
     private boolean retriesAtRandom;
     private int retryAfterMillis;
     private int refusals;
@@ -31,10 +39,18 @@ final class Caller {
         this.world = cluster.world();
     }
 
+    /** Returns a caller that does its part against late records, and nothing more. */
+    static Caller slowest(Cluster cluster) {
+        Caller caller = new Caller(cluster);
+        caller.isSlowest = true;
+        caller.retryAfter(SLOWEST_RETRY_MILLIS);
+        return caller;
+    }
+
     /** Runs a call on a thread of the node's process, and returns its answer if one comes in time. */
     <T> Optional<T> ask(int node, String name, Function<Engine, T> call) {
         NodeProcess process = cluster.process(node);
-        if (!process.isAlive()) {
+        if (isSlowest ? process.refusesConnections() : !process.isAlive()) {
             return Optional.empty();
         }
         Engine engine = cluster.engine(node);
@@ -52,7 +68,13 @@ final class Caller {
                 answer.complete(Optional.empty());
             }
         });
-        return world.await(answer, PATIENCE_MILLIS) ? answer.join() : Optional.empty();
+        process.whileConnected(
+                () -> world.await(answer, isSlowest ? SLOWEST_PATIENCE_MILLIS : PATIENCE_MILLIS),
+                () -> answer.complete(Optional.empty()));
+        if (!answer.isDone() && isSlowest) {
+            silentNodes.add(node);
+        }
+        return answer.getNow(Optional.empty());
     }
 
     private static boolean isTemporary(EngineException refusal) {
@@ -79,6 +101,11 @@ final class Caller {
                 node = retriesAtRandom
                         ? cluster.anyNode()
                         : (node + 1) % cluster.settings().nodes()) {
+            silentNodes.removeIf(silent -> cluster.process(silent).isRunning());
+            if (silentNodes.contains(node)
+                    && silentNodes.size() < cluster.settings().nodes()) {
+                continue;
+            }
             Optional<T> answer = attempt.apply(node);
             if (answer.isPresent()) {
                 return answer.get();

@@ -14,6 +14,7 @@ public final class Clients {
     /** How long a cluster that is able to make progress may take to do so. */
     private static final long PROGRESS_MILLIS = 60_000;
 
+    private final Cluster cluster;
     private final EngineSettings settings;
     private final Site site;
     private final Caller caller;
@@ -23,6 +24,7 @@ public final class Clients {
     private final Reader reader;
 
     public Clients(Cluster cluster) {
+        this.cluster = cluster;
         this.settings = cluster.settings();
         this.site = cluster.site();
         this.caller = new Caller(cluster);
@@ -49,6 +51,14 @@ public final class Clients {
 
     public Writer writer() {
         return writer;
+    }
+
+    /**
+     * Returns the writer of a new client, which is as slow as one may be whose records are never to be late. It gives up on a
+     * node after 4 s, avoids that node until it runs again, and waits 2 s before each retry.
+     */
+    public Writer newSlowestWriter() {
+        return new Writer(cluster, Caller.slowest(cluster), watermark, audit);
     }
 
     public Reader reader() {

@@ -2,6 +2,7 @@ package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Network;
 import dev.windlass.simulation.world.NodeProcess;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /** One process's end of the {@link Wires}. */
@@ -19,6 +20,11 @@ record SimNetwork(Site site, NodeProcess process) implements Network {
     @Override
     public void listen(Receiver receiver) {
         site.wires().plugIn(process, receiver);
+    }
+
+    @Override
+    public CompletableFuture<PortState> tryClientPort(int node) {
+        return site.wires().tryClientPort(process, node);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Network.Lane;
+import dev.windlass.engine.platform.Network.PortState;
 import dev.windlass.engine.platform.Network.Receiver;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Topology;
@@ -8,6 +9,7 @@ import dev.windlass.simulation.world.World;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /** Carries frames between machines. Each takes a random time, so that frames overtake each other even in calm. */
@@ -21,6 +23,7 @@ final class Wires {
     private static final double OUTLIVES_CUT_CHANCE = 0.3;
 
     private static final int MAX_REFUSAL_MICROS = 30_000;
+    private static final int CONNECT_TIMEOUT_MICROS = 1_000_000;
 
     private record Listener(NodeProcess process, Receiver receiver) {}
 
@@ -46,10 +49,28 @@ final class Wires {
 
     /** Lets one node find that another refuses connections, unless the way there or back is cut. */
     void refuse(int from, int to) {
+        NodeProcess process = topology.machine(to).process();
+        if (!process.isAlive()) {
+            process.closePorts();
+        }
         Watcher watcher = watchers.get(from);
         if (watcher != null && from != to && topology.isOpen(from, to) && topology.isOpen(to, from)) {
             watcher.process.after(world.random().nextInt(MAX_REFUSAL_MICROS), () -> watcher.ofCrashes.accept(to));
         }
+    }
+
+    /** The kernel accepts connections for a process that is paused. */
+    CompletableFuture<PortState> tryClientPort(NodeProcess asker, int to) {
+        NodeProcess process = topology.machine(to).process();
+        boolean answers = topology.isOpen(asker.node(), to)
+                && topology.isOpen(to, asker.node())
+                && (process.isAlive() || process.refusesConnections());
+        PortState answer = process.isAlive() ? PortState.ACCEPTS : PortState.REFUSES;
+        CompletableFuture<PortState> outcome = new CompletableFuture<>();
+        asker.after(
+                answers ? 2 * MAX_LATENCY_MICROS : CONNECT_TIMEOUT_MICROS,
+                () -> outcome.complete(answers ? answer : PortState.SILENT));
+        return outcome;
     }
 
     void carry(int from, int to, Lane lane, byte[] frame, Weather weather) {

@@ -1,7 +1,9 @@
 package dev.windlass.simulation.world;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One life of a node, from its start until it is killed. Its events wait while it is paused, and die with it. */
 public final class NodeProcess {
@@ -14,7 +16,9 @@ public final class NodeProcess {
     private final World world;
     private final Machine machine;
     private final List<Runnable> missedWhilePaused = new ArrayList<>();
+    private final Set<Runnable> clientConnections = new LinkedHashSet<>();
     private boolean killed;
+    private boolean portsClosed;
     private boolean paused;
 
     NodeProcess(World world, Machine machine) {
@@ -45,6 +49,23 @@ public final class NodeProcess {
     public void kill() {
         killed = true;
         missedWhilePaused.clear();
+    }
+
+    /** Has the machine of a killed process break its clients' connections and refuse new ones. Without power it does neither. */
+    public void closePorts() {
+        portsClosed = true;
+        List.copyOf(clientConnections).forEach(Runnable::run);
+    }
+
+    public boolean refusesConnections() {
+        return portsClosed;
+    }
+
+    /** Runs a client's wait for an answer. {@code onBreak} is told if the connection breaks meanwhile. */
+    public void whileConnected(Runnable wait, Runnable onBreak) {
+        clientConnections.add(onBreak);
+        wait.run();
+        clientConnections.remove(onBreak);
     }
 
     public void pause() {

@@ -148,8 +148,11 @@ class BudgetTest {
                 windowsBehind.add(now() / s.windowMillis - status().published());
             }
 
-            assertThat(Collections.max(windowsBehind)).isBetween(60L, 64L);
-            assertThat(windowsBehind.stream().dropWhile(behind -> behind < 60)).anyMatch(behind -> behind <= 4);
+            assertThat(Collections.max(windowsBehind)).isBetween(85L, 89L);
+
+            restartWithPages(s.cluster.nodes(), 1 << 30);
+            s.world.sleep(30_000);
+            assertThat(now() / s.windowMillis - status().published()).isLessThanOrEqualTo(4);
         });
     }
 

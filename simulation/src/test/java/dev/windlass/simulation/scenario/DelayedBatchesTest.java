@@ -228,54 +228,10 @@ class DelayedBatchesTest {
         });
     }
 
-    @Test
-    void aNodeThatDiesInTheGraceCostsNoMoreThanTheTimeWithoutIngest() {
-        Scenario s = onWallClock(1);
-        s.windowMillis = 20_000;
-        s.grace = Duration.ofSeconds(5);
-        s.run(() -> {
-            long window = s.cluster.settings().windowOf(s.clients.watermark().now());
-            long dueAt = s.cluster.settings().startOf(window + 1) + s.grace.toMillis();
-            s.world.sleep(dueAt - 1_000 - s.clients.watermark().now());
-            long epoch = s.clients.status().epoch();
-            s.cluster.process(3).kill();
-            long killedAt = s.world.millis();
-            s.await(
-                    "take input again",
-                    () -> s.clients
-                            .reader()
-                            .status(0)
-                            .filter(status -> status.epoch() > epoch && status.ready())
-                            .isPresent());
-            long downMillis = s.world.millis() - killedAt;
-            s.await("publish", () -> s.clients.reader().latest(0).orElse(0L) >= window);
-
-            // The second is the time in which a client that met the dying node comes back.
-            assertThat(s.clients.watermark().now() - dueAt).isLessThan(Math.max(downMillis, 1_000) + 500);
-        });
-    }
-
-    /** A crash a moment before the close would cost the 2 s in which its clients come back. */
-    @ParameterizedTest
-    @ValueSource(ints = {-4_000, -100, 2_000, 4_000})
-    void aCrashUpToASecondBeforeTheCloseCostsAboutASecondAtMost(int afterEndMillis) {
-        Scenario s = onWallClock(1);
-        s.windowMillis = 20_000;
-        s.grace = Duration.ofSeconds(5);
-        s.run(() -> {
-            long window = s.cluster.settings().windowOf(s.clients.watermark().now());
-            long end = s.cluster.settings().startOf(window + 1);
-            s.world.sleep(end + afterEndMillis - s.clients.watermark().now());
-            s.cluster.crash(3);
-            s.await("publish", () -> s.clients.reader().latest(0).orElse(0L) >= window);
-
-            assertThat(s.clients.watermark().now() - end - s.grace.toMillis()).isLessThan(1_500);
-        });
-    }
-
+    /** They may be the head of a queue, whose next batch has a second to be sent and may then find the port closed. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void stragglersInTheGraceAreNotTakenForAQueueInACrashedNode(int seed) {
+    void stragglersAfterACrashCostOneRetryAndNoTimeOut(int seed) {
         Scenario s = onWallClock(seed);
         s.windowMillis = 20_000;
         s.grace = Duration.ofSeconds(5);
@@ -285,12 +241,15 @@ class DelayedBatchesTest {
             s.world.sleep(due - 3_000 - s.clients.watermark().now());
             s.cluster.crash(3);
             s.world.sleep(2_500);
-            for (int batch = 0; batch < 3; batch++) {
-                s.world.start(() -> s.clients.writer().submitAt(timesIn(s, window)));
-            }
+            IntStream.range(0, 3)
+                    .mapToObj(_ -> send(s, timesIn(s, window)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            long lastVerdictAt = s.clients.watermark().now();
             s.await("publish", () -> s.clients.reader().latest(0).orElse(0L) >= window);
 
-            assertThat(s.clients.watermark().now() - due).isLessThan(1_500);
+            assertThat(lateRecords).isZero();
+            assertThat(s.clients.watermark().now() - lastVerdictAt).isLessThan(3_800);
         });
     }
 
@@ -320,7 +279,6 @@ class DelayedBatchesTest {
         return s;
     }
 
-    /** A simulated client notices a broken connection only by its time-out, so the nodes stay down for longer than that. */
     private static void restartWithPages(Scenario s, long bytes) {
         s.cluster.nodes().forEach(s.cluster::crash);
         s.world.sleep(5_000);

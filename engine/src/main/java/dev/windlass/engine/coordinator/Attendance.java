@@ -1,0 +1,139 @@
+package dev.windlass.engine.coordinator;
+
+import static dev.windlass.engine.protocol.Report.Delayed.NONE;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.Retries;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Notes each {@link Absence} in the {@link Delays}. A node is absent once it has crashed or missed a round. */
+final class Attendance {
+    private final NodeContext self;
+    private final Fibers fibers;
+    private final Roster roster;
+    private final Herald herald;
+    private final ClientPorts ports;
+    private final Delays delays;
+    private final Map<Integer, Sign> lastSigns = new HashMap<>();
+    private final long offset;
+
+    /**
+     * A node's last sign of life.
+     *
+     * @param round in which it came; rounds are counted only while the nodes are being asked
+     * @param pendingWindow the first due window that a batch needed which was waiting in the node
+     */
+    private record Sign(long time, long round, long pendingWindow) {}
+
+    /** Every node that was not absent when the delays were saved had just shown a sign of life. */
+    Attendance(NodeContext self, Roster roster, Herald herald, ClientPorts ports, Delays delays, Delays.Saved saved) {
+        this.self = self;
+        this.fibers = self.fibers();
+        this.roster = roster;
+        this.herald = herald;
+        this.ports = ports;
+        this.delays = delays;
+        this.offset = saved.now() + Math.max(0, herald.clusterTime() - saved.clusterTime()) - fibers.now();
+        roster.nodes().forEach(node -> lastSigns.put(node, new Sign(saved.now(), 0, NONE)));
+        delays.away()
+                .forEach(absence ->
+                        lastSigns.put(absence.node(), new Sign(absence.lastSign(), Integer.MIN_VALUE, NONE)));
+    }
+
+    /** Notes the last directive that this node heard from the previous coordinator, whose pending calls nobody knows. */
+    void notePredecessor(int node, long heardAt) {
+        if (node >= 0 && delays.absenceOf(node).isEmpty()) {
+            long time = Math.max(lastSignOf(node).time(), heardAt + offset);
+            lastSigns.put(node, new Sign(time, 0, 0));
+        }
+    }
+
+    /** Returns the time on the line of the delays. */
+    long now() {
+        return fibers.now() + offset;
+    }
+
+    /**
+     * Ends the absence of a node that has just reported. While ingest is down clients have nowhere else to go, so one that
+     * returns then is waited for however long it was away.
+     */
+    void noteReport(int node, Report report, long firstOpen, boolean ingestIsDown) {
+        long now = now();
+        Sign last = lastSignOf(node);
+        lastSigns.put(
+                node, new Sign(now, roster.round(), report.input().delayed().firstPendingBefore(Long.MAX_VALUE)));
+        long awayMillis = now - last.time();
+        boolean restarted = report.input().delayed().watchedMillis() < awayMillis;
+        Optional<Absence> known = delays.absenceOf(node);
+        if (known.isEmpty() && !restarted && !missesRound(last)) {
+            return;
+        }
+        long askedMillis = (roster.round() - last.round() + 1) * herald.roundMillis();
+        Absence ended = known.orElseGet(() -> begin(node, last, firstOpen))
+                .endedAt(now, restarted ? Absence.LIMIT_MILLIS : Math.min(awayMillis, askedMillis));
+        delays.noteAbsence(ended);
+        if (node == self.id()) {
+            delays.noteOutage(last.time(), now);
+        }
+        if ((ingestIsDown || node == self.id()) && (restarted || awayMillis >= Retries.TIMEOUT_MILLIS)) {
+            delays.noteSighting(firstOpen, restarted ? now + Retries.RETRY_MILLIS : ended.settledAt());
+        }
+    }
+
+    /** Looks for nodes that have gone, and returns those that are present. */
+    Set<Integer> review(long firstOpen) {
+        Set<Integer> absent = delays.away().map(Absence::node).collect(Collectors.toCollection(HashSet::new));
+        roster.nodes()
+                .filter(node -> roster.isDown(node) || missesRound(lastSignOf(node)))
+                .filter(absent::add)
+                .forEach(node -> delays.noteAbsence(begin(node, lastSignOf(node), firstOpen)));
+        delays.away()
+                .filter(absence -> roster.isDown(absence.node()) && now() < absence.lastSign() + Absence.LIMIT_MILLIS)
+                .toList()
+                .forEach(this::reviewClientPort);
+        return roster.nodes()
+                .filter(node -> !absent.contains(node))
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /**
+     * A port that accepts after it has refused belongs to a new process, which refuses requests until it reports. One that
+     * stops answering belongs to a machine that has shut down, where requests hang again.
+     */
+    private void reviewClientPort(Absence absence) {
+        ports.watch(absence.node());
+        ports.of(absence.node())
+                .map(found -> switch (found.state()) {
+                    case REFUSES -> Math.min(absence.refusedAt(), Math.max(absence.lastSign(), found.since() + offset));
+                    case ACCEPTS -> absence.refusedAt();
+                    case SILENT -> Absence.NEVER;
+                })
+                .filter(refusedAt -> refusedAt != absence.refusedAt())
+                .ifPresent(refusedAt -> delays.noteAbsence(absence.withRefusedAt(refusedAt)));
+    }
+
+    /** The batches that were waiting in the node count as sent at its last sign of life. */
+    private Absence begin(int node, Sign last, long firstOpen) {
+        if (last.pendingWindow() != NONE) {
+            delays.noteSighting(Math.max(last.pendingWindow(), firstOpen), last.time());
+        }
+        return new Absence(node, last.time(), Absence.NEVER, Absence.NEVER);
+    }
+
+    private Sign lastSignOf(int node) {
+        return lastSigns.computeIfAbsent(node, _ -> new Sign(now(), roster.round(), NONE));
+    }
+
+    private boolean missesRound(Sign last) {
+        return now() - last.time() > 2 * herald.roundMillis();
+    }
+}

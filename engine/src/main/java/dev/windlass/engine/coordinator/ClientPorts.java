@@ -1,0 +1,50 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.platform.Network;
+import dev.windlass.engine.platform.Network.PortState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Tries the client ports of nodes that seem to be gone, since only a refusal there proves that a node holds no requests. Every
+ * voter does so from the moment of a crash, so the next coordinator knows of it too.
+ */
+final class ClientPorts {
+    private static final long PAUSE_MILLIS = 250;
+
+    /** What a port has done since a monotonic time. */
+    record Finding(PortState state, long since) {}
+
+    private final Fibers fibers;
+    private final Network network;
+    private final Map<Integer, Long> watchedUntil = new HashMap<>();
+    private final Map<Integer, Finding> findings = new HashMap<>();
+
+    ClientPorts(Fibers fibers, Network network) {
+        this.fibers = fibers;
+        this.network = network;
+    }
+
+    /** Keeps trying a node's port for as long as a window may wait for the node. */
+    void watch(int node) {
+        if (watchedUntil.put(node, fibers.now() + Absence.LIMIT_MILLIS) == null) {
+            fibers.spawn(() -> keepTrying(node));
+        }
+    }
+
+    Optional<Finding> of(int node) {
+        return Optional.ofNullable(findings.get(node));
+    }
+
+    private void keepTrying(int node) {
+        while (fibers.now() < watchedUntil.getOrDefault(node, 0L)) {
+            Finding found = new Finding(fibers.await(network.tryClientPort(node)), fibers.now());
+            findings.merge(node, found, (known, _) -> known.state() == found.state() ? known : found);
+            fibers.sleep(PAUSE_MILLIS);
+        }
+        watchedUntil.remove(node);
+        findings.remove(node);
+    }
+}

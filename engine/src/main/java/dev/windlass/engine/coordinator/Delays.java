@@ -1,0 +1,159 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.protocol.Retries;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What has lately kept clients' requests from being logged. It is saved with the coordinator's lease, so a successor goes on
+ * from it. All times are on one monotonic line that runs through the coordinators' terms.
+ */
+final class Delays {
+    /** Before any window, and far from overflowing. */
+    private static final long LONG_AGO = Long.MIN_VALUE / 4;
+
+    private static final int MAX_OUTAGES = 64;
+
+    /** A queue is taken to gain at least a tenth on the clock. A sender that gains less is behind by its own fault. */
+    private static final int MILLIS_PER_MILLI_REGAINED = 10;
+
+    /** A stretch of time in which ingest was down. */
+    record Outage(long from, long to) {}
+
+    /** Until that time, a delayed request may have been sent with records for this window or a later one. */
+    record Sighting(long window, long until) {}
+
+    /** The fields of this class, as of a moment that is given both on its own line and by the cluster's clock. */
+    record Saved(
+            long now,
+            long clusterTime,
+            List<Outage> outages,
+            List<Absence> absences,
+            List<Sighting> sightings,
+            long catchUpMillis) {
+        /** Nothing is known of the time before, so none of it counts against the grace. */
+        static Saved beginningAt(long clusterTime) {
+            return new Saved(0, clusterTime, List.of(new Outage(LONG_AGO, 0)), List.of(), List.of(), 0);
+        }
+    }
+
+    private final List<Outage> outages;
+    private final List<Absence> absences;
+    private final List<Sighting> sightings;
+
+    /** How long clients may still need to work off the queues that the cluster has caused. */
+    private long catchUpMillis;
+
+    Delays(Saved saved) {
+        this.outages = new ArrayList<>(saved.outages());
+        this.absences = new ArrayList<>(saved.absences());
+        this.sightings = new ArrayList<>(saved.sightings());
+        this.catchUpMillis = saved.catchUpMillis();
+    }
+
+    Saved save(long now, long clusterTime) {
+        return new Saved(
+                now, clusterTime, List.copyOf(outages), List.copyOf(absences), List.copyOf(sightings), catchUpMillis);
+    }
+
+    /** Adds an outage that ends now. */
+    void noteOutage(long from, long now) {
+        long start = from;
+        while (!outages.isEmpty() && outages.getLast().to() >= start) {
+            start = Math.min(start, outages.removeLast().from());
+        }
+        outages.add(new Outage(start, now));
+        if (outages.size() > MAX_OUTAGES) {
+            outages.removeFirst();
+        }
+    }
+
+    /** Returns the latest moment since which ingest has been up for {@code upMillis} in all. */
+    long upSince(long now, long upMillis) {
+        long moment = now - upMillis;
+        for (Outage outage : outages.reversed()) {
+            if (outage.to() > moment) {
+                moment -= outage.to() - outage.from();
+            }
+        }
+        return moment;
+    }
+
+    void noteSighting(long window, long until) {
+        if (lastSighting(window) < until) {
+            sightings.removeIf(known -> known.window() >= window && known.until() <= until);
+            sightings.add(new Sighting(window, until));
+        }
+    }
+
+    /** Adds an absence, or replaces what was known of it. */
+    void noteAbsence(Absence absence) {
+        absences.removeIf(known -> known.node() == absence.node() && known.lastSign() == absence.lastSign());
+        absences.add(absence);
+        absences.sort(Comparator.comparingLong(Absence::lastSign));
+    }
+
+    /** Returns the absences of the nodes that are away now. */
+    Stream<Absence> away() {
+        return absences.stream().filter(absence -> !absence.isOver());
+    }
+
+    Optional<Absence> absenceOf(int node) {
+        return away().filter(absence -> absence.node() == node).findAny();
+    }
+
+    /** Lets clients fall behind while the cluster delays them, and catch up while it does not. */
+    void notePassed(long from, long now, boolean nodesDelay, long limitMillis) {
+        boolean delayed = nodesDelay
+                || (!outages.isEmpty() && outages.getLast().to() > from)
+                || away().anyMatch(absence -> now < absence.lastSign() + absence.detourMillis());
+        long change = delayed ? Math.min(now - from, limitMillis) * MILLIS_PER_MILLI_REGAINED : from - now;
+        catchUpMillis = Math.clamp(catchUpMillis + change, 0, limitMillis * MILLIS_PER_MILLI_REGAINED);
+    }
+
+    /** Returns how far behind a client may be through the cluster's fault. */
+    long behindMillis() {
+        return catchUpMillis / MILLIS_PER_MILLI_REGAINED;
+    }
+
+    /**
+     * Returns when the last request that is owed a window has reached a node that reports it. That is never earlier for a later
+     * window. A request may meet every absent node in turn.
+     */
+    long lastArrival(long window, long end, long due, long now) {
+        long seen = lastSighting(window);
+        long sentBy = Math.max(due, seen);
+        // A node that is gone for good no longer holds a window by itself, but still interrupts a queue that is
+        // draining.
+        boolean anyGone = away().anyMatch(absence -> now >= absence.lastSign() + Absence.LIMIT_MILLIS);
+        long last = anyGone ? seen + Retries.RETRY_MILLIS : sentBy;
+        long movedOnBy = sentBy;
+        for (Absence absence : absences) {
+            if (absence.sendsClientsOn()) {
+                movedOnBy = absence.lastReturn(movedOnBy, end, due);
+            } else {
+                last = Math.max(last, absence.lastReturn(sentBy, end, due));
+            }
+        }
+        return Math.max(last, movedOnBy);
+    }
+
+    /** Drops what can no longer delay the first open window, which ends at the given time. */
+    void forget(long firstOpen, long end, long now, Lineup lineup) {
+        outages.removeIf(outage -> outage.to() < end);
+        sightings.removeIf(sighting -> sighting.window() < firstOpen);
+        absences.removeIf(
+                absence -> !lineup.contains(absence.node()) || absence.settledAt() < now - Absence.LIMIT_MILLIS);
+    }
+
+    private long lastSighting(long window) {
+        return sightings.stream()
+                .filter(sighting -> sighting.window() <= window)
+                .mapToLong(Sighting::until)
+                .reduce(LONG_AGO, Math::max);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither a clock that jumps nor an old message about the time gets an honest record rejected. */
+class ClockJumpTest {
+    private static final long TWO_DAYS_MILLIS = Duration.ofDays(2).toMillis();
+
+    private Scenario s = new Scenario(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void recordsStampedJustAfterAPauseOfAllNodesAreNotFuture(int seed) {
+        s = new Scenario(seed);
+        s.clock = ClockMode.WALL;
+        s.run(() -> {
+            // A node that is paused a moment before the others has their messages waiting when it wakes.
+            for (int node : s.cluster.nodes().reversed()) {
+                s.cluster.process(node).pause();
+                s.world.sleep(150);
+            }
+            s.world.sleep(12_000);
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).resume());
+            List<CompletableFuture<Void>> senders = new ArrayList<>();
+            for (int batch = 0; batch < 200; batch++) {
+                senders.add(s.world.fork(this::assertThatARecordOfNowIsAccepted));
+                s.world.sleep(2);
+            }
+            senders.forEach(CompletableFuture::join);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "1,-1", "3,1", "3,-1"})
+    void clocksThatAreWrongFor3SecondsCloseAndExpireNothingExtra(int nodes, int direction) {
+        run(nodes, () -> {
+            long first = s.cluster.settings().windowOf(s.clients.watermark().now());
+            assertThatARecordOfNowIsAccepted();
+            setClockErrors(direction * TWO_DAYS_MILLIS);
+            s.world.sleep(3_000);
+            assertThat(s.clients.status().blockedBy()).contains("clock of node 0", "172800 s");
+            assertThatARecordOfNowIsAccepted();
+
+            setClockErrors(0);
+            s.world.sleep(3_000);
+            assertThatARecordOfNowIsAccepted();
+            assertThat(s.clients.status().blockedBy()).doesNotContain("clock");
+            assertThat(s.clients.status().firstOpenWindow()).isBetween(first + 4, first + 6);
+            s.clients.readWhole(first);
+            s.clients.verify(3);
+        });
+    }
+
+    /** The engine is asked directly, since the clients' checks take the simulated time to be the true one. */
+    @Test
+    void aJumpThatLastsIsFollowedAndRecordsOfTheNewTimeAreAcceptedMeanwhile() {
+        run(1, () -> {
+            setClockErrors(TWO_DAYS_MILLIS);
+            s.world.sleep(290_000);
+            long now = s.clients.watermark().now();
+            Rows none = new Rows(s.cluster.plan().inputWidth());
+            Verdict verdict = s.cluster.engine(0).submit(new Submission("key", 1, none, new byte[0]));
+            assertThat(verdict.accepts(now) && verdict.accepts(now + TWO_DAYS_MILLIS))
+                    .isTrue();
+
+            s.world.sleep(20_000);
+            assertThat(s.cluster.engine(0).status().published())
+                    .isGreaterThan(s.cluster.settings().windowOf(now + TWO_DAYS_MILLIS));
+        });
+    }
+
+    private void run(int nodes, Runnable script) {
+        s.nodes = nodes;
+        s.clock = ClockMode.WALL;
+        s.run(() -> {
+            s.world.sleep(5_000);
+            script.run();
+        });
+    }
+
+    private void setClockErrors(long millis) {
+        s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setClockErrorMillis(millis));
+    }
+
+    private void assertThatARecordOfNowIsAccepted() {
+        long now = s.clients.watermark().now();
+        assertThat(s.clients.writer().submitAt(now).accepts(now)).isTrue();
+    }
+}

@@ -1,0 +1,293 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.WindowSummary;
+import dev.windlass.simulation.check.Writer;
+import dev.windlass.simulation.workload.Sums;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A record that is sent, or queued behind one that was sent, before its window is due is never late through a failure. Every
+ * client here is as slow as that promise allows. The window waits no longer than they need.
+ */
+class NeverLateTest {
+    private static final int GRACE_MILLIS = 5_000;
+
+    /** A window waits this long from a silent node's last sign of life, which is up to a round before it falls silent. */
+    private static final int SILENCE_MILLIS = 10_000 - 300;
+
+    private final Scenario s = new Scenario(1);
+    private final List<CompletableFuture<Void>> senders = new ArrayList<>();
+    private long window;
+    private long end;
+    private long due;
+    private long epochAtStrike;
+    private int late;
+
+    /** What befalls a node for good, and how long after it was sent a request that meets the node may come back. */
+    enum Failure {
+        CRASH(2_000, (s, node) -> s.cluster.crash(node)),
+        PAUSE(6_000, (s, node) -> s.cluster.process(node).pause()),
+        POWER_CUT(6_000, (s, node) -> s.cluster.process(node).kill()),
+        REFUSES_PEERS_WHILE_CLIENTS_HANG(6_000, (s, node) -> {
+            s.cluster.process(node).pause();
+            s.cluster.site().refuseConnections(s.cluster.nodes(), node);
+        });
+
+        final int retryMillis;
+
+        @SuppressWarnings("ImmutableEnumChecker") // The lambdas capture nothing.
+        final BiConsumer<Scenario, Integer> strike;
+
+        Failure(int retryMillis, BiConsumer<Scenario, Integer> strike) {
+            this.retryMillis = retryMillis;
+            this.strike = strike;
+        }
+    }
+
+    static Stream<Arguments> failuresAndTimes() {
+        return Arrays.stream(Failure.values())
+                .flatMap(failure -> IntStream.of(4_500, 1_000, 100)
+                        .boxed()
+                        .flatMap(beforeDue ->
+                                Stream.of(false, true).map(leader -> Arguments.of(failure, beforeDue, leader))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("failuresAndTimes")
+    void whatIsSentInTheGraceOutlastsAFailure(Failure failure, int beforeDueMillis, boolean ofCoordinator) {
+        run(() -> {
+            strike(failure, due - beforeDueMillis, ofCoordinator);
+            sleepUntil(Math.min(due - 20, now() + SILENCE_MILLIS - failure.retryMillis));
+            IntStream.range(0, 20).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
+
+            assertThat(lagMillis()).isLessThan(10_000);
+            assertNoneIsLate();
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("failuresAndTimes")
+    void aFailureCostsNoMoreThanOneRetry(Failure failure, int beforeDueMillis, boolean ofCoordinator) {
+        run(() -> {
+            s.clients.writer().submitAt(end - 1);
+            strike(failure, due - beforeDueMillis, ofCoordinator);
+
+            long downMillis = millisUntilIngestIsBack();
+
+            assertThat(lagMillis()).isLessThan(Math.max(failure.retryMillis, downMillis) + 600);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFailureMoreThan10SecondsBeforeTheCloseCostsNothing(Failure failure) {
+        run(() -> {
+            strike(failure, due - 10_500, false);
+
+            assertThat(lagMillis()).isLessThan(300);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9000,false", "5100,false", "3000,false", "1000,false", "1000,true"})
+    void aWindowTellsHowMuchOfItsLagAfterACrashWasTheWaitForRetries(int beforeDueMillis, boolean ofCoordinator) {
+        run(() -> {
+            strike(Failure.CRASH, due - beforeDueMillis, ofCoordinator);
+            long downMillis = millisUntilIngestIsBack();
+            s.clients.publish(window);
+
+            WindowSummary summary = s.cluster.engine(s.nodes - 1).summary(window, Duration.ZERO);
+            assertThat(summary.publishedAt() - due)
+                    .isBetween(Math.min(2_000L, SILENCE_MILLIS - beforeDueMillis), Math.max(2_000, downMillis) + 600);
+            assertThat(summary.publishedAt() - due - summary.retryWaitMillis()).isBetween(0L, downMillis + 600);
+        });
+    }
+
+    /** The window is due while the batch waits in one node for an owner that it cannot reach, and then that node is paused. */
+    @Test
+    void aBatchThatWasWaitingInANodeWhenThatFellSilentIsWaitedFor() {
+        run(() -> {
+            sleepUntil(due - 300);
+            s.cluster.site().topology().cut(List.of(3), List.of(1, 2, 4));
+            IntStream.range(0, 30).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
+            sleepUntil(due + 600);
+            s.cluster.process(3).pause();
+
+            assertNoneIsLate();
+        });
+    }
+
+    @Test
+    void aClientMayMeetTwoNodesThatHaveCrashed() {
+        run(() -> {
+            strike(Failure.CRASH, due - 4_000, false);
+            sleepUntil(due - 1_000);
+            s.cluster.crash(2);
+            restartAllLater();
+            sleepUntil(due - 20);
+            IntStream.range(0, 20).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
+
+            assertNoneIsLate();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CRASH", "PAUSE"})
+    void aNewCoordinatorKnowsForHowLongANodeHasBeenGone(Failure first) {
+        run(() -> {
+            strike(first, due - 15_000, false);
+            strike(Failure.CRASH, due - 1_000, true);
+            restartAllLater();
+            long downMillis = millisUntilIngestIsBack();
+
+            // Clients retry once more if ingest has had to wait for the nodes to return.
+            long retryMillis = Failure.CRASH.retryMillis;
+            assertThat(lagMillis())
+                    .isLessThan(
+                            (downMillis < 20_000 ? Math.max(retryMillis, downMillis) : downMillis + retryMillis) + 600);
+        });
+    }
+
+    @Test
+    void aNewCoordinatorGoesOnWaitingForASilentNode() {
+        run(() -> {
+            strike(Failure.PAUSE, due - 3_000, false);
+            sleepUntil(due - 1_500);
+            IntStream.range(0, 20).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
+            strike(Failure.CRASH, due + 1_000, true);
+            restartAllLater();
+
+            assertNoneIsLate();
+        });
+    }
+
+    /** The queue holds a hundredth of the input, and is still behind when the next window is due. */
+    @Test
+    void aSmallQueueThatDrainsSlowlyIsWaitedFor() {
+        run(() -> {
+            long start = now();
+            s.world.after(5_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 20_000)));
+            senders.add(s.world.fork(() -> {
+                Writer writer = s.clients.newSlowestWriter();
+                for (long time = start; time < start + 75_000; time += 500) {
+                    sleepUntil(Math.max(time, now() + 300));
+                    late += writer.submitAt(time).accepts(time) ? 0 : 1;
+                }
+            }));
+            while (now() < start + 75_000) {
+                long[] times = new long[100];
+                Arrays.fill(times, now());
+                s.world.start(() -> s.clients.writer().submitAt(times));
+                s.world.sleep(500);
+            }
+
+            assertNoneIsLate();
+        });
+    }
+
+    @Test
+    void aSenderThatIsBehindByItsOwnFaultGainsLittleFromACrash() {
+        run(() -> {
+            strike(Failure.CRASH, due - 1_000, false);
+            CompletableFuture<Void> published =
+                    s.world.fork(() -> assertThat(lagMillis()).isLessThan(10_000));
+            while (!published.isDone()) {
+                s.world.start(() -> s.clients.writer().submitAt(end - 1));
+                s.world.sleep(200);
+            }
+            published.join();
+        });
+    }
+
+    private void run(Runnable script) {
+        s.clock = ClockMode.WALL;
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofMillis(GRACE_MILLIS);
+        s.workload = new Sums(40, 1, 2, false);
+        s.run(() -> {
+            window = s.cluster.settings().windowOf(now()) + 1;
+            end = s.cluster.settings().startOf(window + 1);
+            due = end + GRACE_MILLIS;
+            script.run();
+        });
+    }
+
+    private void strike(Failure failure, long time, boolean ofCoordinator) {
+        sleepUntil(time - 50);
+        ClusterStatus[] before = new ClusterStatus[1];
+        s.await("name the coordinator", () -> {
+            before[0] = s.clients.reader().status(s.nodes - 1).orElse(null);
+            return before[0] != null && before[0].coordinator() >= 0;
+        });
+        epochAtStrike = before[0].epoch();
+        int victim = ofCoordinator ? before[0].coordinator() : 3;
+        sleepUntil(time);
+        s.world.logFault(failure + " on node " + victim);
+        failure.strike.accept(s, victim);
+    }
+
+    /** Two nodes may hold two of a ledger's three copies, and then the cluster waits for one of them. */
+    private void restartAllLater() {
+        s.world.after(
+                20_000_000,
+                () -> s.cluster.nodes().forEach(node -> {
+                    if (!s.cluster.process(node).isRunning()) {
+                        s.cluster.crash(node);
+                        s.cluster.start(node);
+                    }
+                }));
+    }
+
+    /** That time does not count against the grace. It is longest if the metadata store has lost its leader. */
+    private long millisUntilIngestIsBack() {
+        long start = now();
+        s.await(
+                "take input again",
+                () -> s.clients
+                        .reader()
+                        .status(s.nodes - 1)
+                        .filter(status -> status.ready() && status.epoch() > epochAtStrike)
+                        .isPresent());
+        return now() - start;
+    }
+
+    private void send(Writer writer, long time) {
+        senders.add(s.world.fork(() -> late += writer.submitAt(time).accepts(time) ? 0 : 1));
+    }
+
+    /** Waits until the last node, which no failure here strikes, shows the window. */
+    private long lagMillis() {
+        s.await("publish", () -> s.clients.reader().latest(s.nodes - 1).orElse(0L) >= window);
+        return now() - due;
+    }
+
+    private void assertNoneIsLate() {
+        s.clients.expect("get all verdicts", () -> senders.forEach(CompletableFuture::join));
+        assertThat(late).as("late records").isZero();
+    }
+
+    private void sleepUntil(long time) {
+        s.world.sleep(Math.max(0, time - now()));
+    }
+
+    private long now() {
+        return s.clients.watermark().now();
+    }
+}
