@@ -25,6 +25,8 @@ public final class Batch {
     /** This many links always fit, whatever their ids. */
     public static final int SAFE_LINKS = 8_000;
 
+    static final String INTEGERS = "application/octet-stream";
+    static final String JSON_LINES = "application/x-ndjson";
     private static final String CSV = "text/csv";
 
     private final String key;
@@ -62,7 +64,7 @@ public final class Batch {
                 json.writeEndObject();
             }
         }
-        return new Batch(key, "application/x-ndjson", out.toByteArray(), null);
+        return new Batch(key, JSON_LINES, out.toByteArray(), null);
     }
 
     /** Like {@link #of}, with the same verdict, in a form that costs a node less to read. The bytes differ from those. */
@@ -110,7 +112,7 @@ public final class Batch {
         }
         ByteBuffer body = ByteBuffer.allocate(triples.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         body.asLongBuffer().put(triples);
-        return new Batch(key, "application/octet-stream", body.array(), null);
+        return new Batch(key, INTEGERS, body.array(), null);
     }
 
     /** Takes {@code src,dst,time[,kind]} rows in UTF-8. */

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param hold how long the node may keep the request before it answers
  */
 record Call(String method, String target, Map<String, String> headers, byte @Nullable [] body, Duration hold) {
+    static final String HOLDS = "/v1/holds/";
+
     static Call get(String path) {
         return new Call("GET", path, Map.of(), null, Duration.ZERO);
     }
@@ -47,6 +49,11 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
     /** Returns the call with the time that a healthy node may need for it. */
     Call taking(Duration time) {
         return new Call(method, target, headers, body, time);
+    }
+
+    /** Tells whether a window waits for this call, and so does not allow it a longer time-out. */
+    boolean isUrgent() {
+        return headers.containsKey("Idempotency-Key") || target.startsWith(HOLDS);
     }
 
     Call holding(Duration wait) {

@@ -10,18 +10,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token the bearer token, for a cluster that needs one
  * @param tls whom to trust, if not the JVM's defaults
- * @param attemptTimeout how long a node may be silent before another is asked. It doubles, up to three times, within a
- *     call.
+ * @param attemptTimeout how long a node may be silent before another is asked. For a batch it must not exceed 4
+ *     seconds, or links may be late. For a read it doubles, up to three times, within a call.
  * @param patience how long after a call began its last attempt may start. Keep it under the hour for which the cluster
  *     remembers a key.
  * @param onRetry told why each attempt failed, on the calling thread
+ * @param automaticHolds whether the client keeps windows open while the cluster delays its batches
  */
 public record ClientOptions(
         @Nullable String token,
         @Nullable SSLContext tls,
         Duration attemptTimeout,
         Duration patience,
-        Consumer<String> onRetry) {
+        Consumer<String> onRetry,
+        boolean automaticHolds) {
+
+    /** Creates options with automatic holds. */
+    public ClientOptions(
+            @Nullable String token,
+            @Nullable SSLContext tls,
+            Duration attemptTimeout,
+            Duration patience,
+            Consumer<String> onRetry) {
+        this(token, tls, attemptTimeout, patience, onRetry, true);
+    }
 
     /** Returns 4 seconds for an attempt and 10 minutes of patience. */
     public static ClientOptions defaults() {
@@ -30,19 +42,24 @@ public record ClientOptions(
 
     /** Sets the token and whom to trust. */
     public ClientOptions withLogin(Login login) {
-        return new ClientOptions(login.token(), login.tls(), attemptTimeout, patience, onRetry);
+        return new ClientOptions(login.token(), login.tls(), attemptTimeout, patience, onRetry, automaticHolds);
     }
 
     public ClientOptions withAttemptTimeout(Duration value) {
-        return new ClientOptions(token, tls, value, patience, onRetry);
+        return new ClientOptions(token, tls, value, patience, onRetry, automaticHolds);
     }
 
     public ClientOptions withPatience(Duration value) {
-        return new ClientOptions(token, tls, attemptTimeout, value, onRetry);
+        return new ClientOptions(token, tls, attemptTimeout, value, onRetry, automaticHolds);
     }
 
     public ClientOptions withOnRetry(Consumer<String> value) {
-        return new ClientOptions(token, tls, attemptTimeout, patience, value);
+        return new ClientOptions(token, tls, attemptTimeout, patience, value, automaticHolds);
+    }
+
+    /** Turn them off if the program takes a {@link Hold} of its own, or would rather have links late than windows. */
+    public ClientOptions withAutomaticHolds(boolean value) {
+        return new ClientOptions(token, tls, attemptTimeout, patience, onRetry, value);
     }
 
     /** Leaves out the token. */

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 
 /** Sends requests whose replies may stream for any length of time. */
 public final class Exchanges {
@@ -23,6 +24,14 @@ public final class Exchanges {
      */
     public static HttpResponse<InputStream> begin(
             HttpClient http, HttpRequest request, BodyHandler<InputStream> body, Duration timeout)
+            throws IOException, InterruptedException {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        return begin(http, request, body, () -> deadline);
+    }
+
+    /** Takes a deadline by {@link System#nanoTime}, which may move on meanwhile. */
+    static HttpResponse<InputStream> begin(
+            HttpClient http, HttpRequest request, BodyHandler<InputStream> body, LongSupplier deadline)
             throws IOException, InterruptedException {
         CompletableFuture<HttpResponse<InputStream>> reply = new CompletableFuture<>();
         // sendAsync would hand over the reply in the common pool, where it waits behind the program's own work.
@@ -37,7 +46,7 @@ public final class Exchanges {
             }
         });
         try {
-            return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            return await(reply, deadline);
         } catch (ExecutionException e) {
             if (e.getCause() instanceof RuntimeException mistake) {
                 throw mistake;
@@ -49,6 +58,19 @@ public final class Exchanges {
         } catch (InterruptedException e) {
             abandon(reply, sender);
             throw e;
+        }
+    }
+
+    private static <T> T await(CompletableFuture<T> reply, LongSupplier deadline)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        while (true) {
+            try {
+                return reply.get(deadline.getAsLong() - System.nanoTime(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (deadline.getAsLong() - System.nanoTime() <= 0) {
+                    throw e;
+                }
+            }
         }
     }
 

@@ -4,11 +4,13 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The calls for a job other than components, with the threads and retries of its {@link WindlassClient}. */
 public final class JobClient {
     private final Transport transport;
+    private final Function<Call, Verdict> sender;
 
     /**
      * What a cluster's job takes and keeps.
@@ -23,7 +25,8 @@ public final class JobClient {
         }
     }
 
-    JobClient(Transport transport) {
+    JobClient(Transport transport, Function<Call, Verdict> sender) {
+        this.sender = sender;
         this.transport = transport;
     }
 
@@ -40,8 +43,7 @@ public final class JobClient {
      */
     public Verdict send(String key, byte[] csv, @Nullable Long untilTime) {
         Map<String, String> headers = Map.of("Content-Type", "text/csv", "Idempotency-Key", key);
-        return transport.json(
-                new Call("POST", "/v1/records", headers, csv, Duration.ZERO).with("until", untilTime), Verdict.class);
+        return sender.apply(new Call("POST", "/v1/records", headers, csv, Duration.ZERO).with("until", untilTime));
     }
 
     /** Returns a store as CSV under a header. Reading throws if the reply is cut short. */

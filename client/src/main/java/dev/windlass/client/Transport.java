@@ -13,6 +13,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -37,7 +38,7 @@ final class Transport implements AutoCloseable {
     private final ClientOptions options;
     private final Login login;
     private final HttpClient http;
-    private volatile boolean closed;
+    private volatile boolean closing;
 
     Transport(Nodes nodes, ClientOptions options) {
         this.nodes = nodes;
@@ -75,19 +76,22 @@ final class Transport implements AutoCloseable {
         long start = System.nanoTime();
         int timeouts = 0;
         long backoffMillis = FIRST_BACKOFF_MILLIS;
-        Nodes.Choice node = nodes.choose();
-        Duration pause = node.delay();
+        String refusal = null;
+        Nodes.Choice choice = choose(null);
+        Duration pause = choice.delay();
         while (true) {
             sleep(pause);
             pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
             backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-            Duration timeout = options.attemptTimeout().multipliedBy(1L << Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS));
+            Nodes.Node node = choice.node();
+            int doublings = call.isUrgent() ? 0 : Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS);
             String failure;
             try {
-                HttpResponse<InputStream> response = send(call, node.url(), timeout);
+                HttpResponse<InputStream> response =
+                        send(call, node.url, options.attemptTimeout().multipliedBy(1L << doublings));
                 InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
-                nodes.answered(node.url(), retryAfter);
+                nodes.noteAnswer(node, retryAfter);
                 if (response.statusCode() / 100 == 2) {
                     return reader.read(body);
                 }
@@ -95,32 +99,58 @@ final class Transport implements AutoCloseable {
                 if (!ASK_AGAIN.contains(response.statusCode())) {
                     throw new WindlassException(response.statusCode(), failure, null);
                 }
+                refusal = failure;
                 // Overload is the whole cluster's, so another node would only be more of it.
                 pause = response.statusCode() == OVERLOADED ? longer(pause, retryAfter) : pause;
             } catch (IOException e) {
-                failure = describe(e, node.url());
-                nodes.failed(node.url());
+                failure = describe(e, node.url);
+                nodes.noteFailure(node, standingAfter(e));
                 timeouts += e instanceof HttpTimeoutException ? 1 : 0;
             }
-            failure = node.url() + ": " + failure;
-            node = nodes.choose();
-            pause = longer(pause, node.delay());
-            if (closed || pause.plusNanos(System.nanoTime() - start).compareTo(options.patience()) > 0) {
-                throw new WindlassException(
-                        WindlassException.NO_ANSWER, "No answer from the cluster. Last tried " + failure, null);
+            choice = choose(node);
+            pause = longer(pause, choice.delay());
+            if (closing || pause.plusNanos(System.nanoTime() - start).compareTo(options.patience()) > 0) {
+                throw WindlassException.outOfPatience(node.url, failure, refusal);
             }
-            options.onRetry().accept(failure);
+            options.onRetry().accept(node.url + ": " + failure);
         }
+    }
+
+    /** A node that has failed is asked for its health on the side, so that no call has to find out whether it is back. */
+    private Nodes.Choice choose(Nodes.@Nullable Node failed) {
+        nodes.takeForChecks().forEach(node -> Thread.startVirtualThread(() -> check(node)));
+        return nodes.choose(failed);
+    }
+
+    private void check(Nodes.Node node) {
+        Nodes.Standing standing = Nodes.Standing.BROKEN;
+        try {
+            send(Call.get("/health"), node.url, options.attemptTimeout()).body().close();
+            standing = Nodes.Standing.ANSWERS;
+        } catch (IOException e) {
+            standing = standingAfter(e);
+        } finally {
+            nodes.noteChecked(node, standing);
+        }
+    }
+
+    private static Nodes.Standing standingAfter(IOException failure) {
+        return failure instanceof HttpTimeoutException ? Nodes.Standing.SILENT : Nodes.Standing.BROKEN;
     }
 
     private HttpResponse<InputStream> send(Call call, String url, Duration timeout) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.target()));
         call.headers().forEach(request::header);
         byte[] body = call.body();
-        request.method(call.method(), body == null ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body));
+        WatchedUpload upload = new WatchedUpload(body == null ? new byte[0] : body);
+        request.method(call.method(), body == null ? BodyPublishers.noBody() : upload);
         Duration silence = timeout.plus(call.hold());
         try {
-            return Exchanges.begin(http, login.authorized(request), _ -> new WatchedBody(silence), silence);
+            return Exchanges.begin(
+                    http,
+                    login.authorized(request),
+                    _ -> new WatchedBody(silence),
+                    () -> upload.movedAtNanos() + silence.toNanos());
         } catch (InterruptedException e) {
             throw WindlassException.interrupted(e);
         }
@@ -169,9 +199,14 @@ final class Transport implements AutoCloseable {
         }
     }
 
+    /** From now on a call gets one attempt. */
+    void stopRetrying() {
+        closing = true;
+    }
+
     @Override
     public void close() {
-        closed = true;
+        stopRetrying();
         http.shutdownNow();
     }
 }

@@ -19,12 +19,17 @@ import java.util.function.BiConsumer;
  *
  * After a time-out, a broken connection, 429 or 503, a call is sent again unchanged, to the next node, until the
  * {@linkplain ClientOptions#patience patience} runs out. No node is asked before its {@code Retry-After} has passed, and
- * after a 429 the call waits that long whichever node is next. A node that did not answer is passed over for 30 seconds
- * while there are others. Any other error is thrown at once.
+ * after a 429 the call waits that long whichever node is next. A node that did not answer is passed over, while there are
+ * others, until its {@code /health} answers. Any other error is thrown at once.
  *
  * <p>A retry never counts a link twice, because a {@link Batch} carries its key. If {@link #send} throws with the status
  * {@link WindlassException#NO_ANSWER}, the batch may or may not be in: send the same one again, within the hour, to learn
  * which.
+ *
+ * <h2>Holds</h2>
+ *
+ * Once a batch has waited for longer than one attempt may take, the client takes a {@link Hold}, so that its links are not late
+ * however long the cluster delays them. It releases the hold when it has caught up, given up or been closed.
  */
 public final class WindlassClient implements AutoCloseable {
     /** A node limits how long it holds a request, and a dead one is noticed only when the hold is over. */
@@ -34,11 +39,13 @@ public final class WindlassClient implements AutoCloseable {
 
     private final Nodes nodes;
     private final Transport transport;
+    private final AutomaticHold automaticHold;
 
     /** Takes the URLs of some of the nodes, and connects only when it is called. */
     public WindlassClient(List<URI> urls, ClientOptions options) {
         nodes = new Nodes(urls);
         transport = new Transport(nodes, options);
+        automaticHold = new AutomaticHold(this, options);
     }
 
     public WindlassClient(URI... urls) {
@@ -52,6 +59,7 @@ public final class WindlassClient implements AutoCloseable {
             throw new WindlassException(WindlassException.NO_ANSWER, "The status is not from a Windlass node", null);
         }
         nodes.learn(status.nodes().stream()
+                .filter(node -> !"retired".equals(node.state()))
                 .map(Status.Node::url)
                 .filter(Objects::nonNull)
                 .toList());
@@ -60,7 +68,11 @@ public final class WindlassClient implements AutoCloseable {
 
     /** Sends a batch, and returns once its verdict is durable. */
     public Verdict send(Batch batch) {
-        return transport.json(batch.call(), Verdict.class);
+        return send(batch.call());
+    }
+
+    private Verdict send(Call batch) {
+        return automaticHold.during(batch, () -> transport.json(batch, Verdict.class));
     }
 
     /**
@@ -79,7 +91,7 @@ public final class WindlassClient implements AutoCloseable {
 
     /** Returns the calls that feed, read and cancel any job. */
     public JobClient job() {
-        return new JobClient(transport);
+        return new JobClient(transport, this::send);
     }
 
     /** Closes every window that ends at or before a time. This needs the manual clock, and never moves it back. */
@@ -109,7 +121,7 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     private static String holdPath(String name) {
-        return "/v1/holds/" + Call.escape(name);
+        return Call.HOLDS + Call.escape(name);
     }
 
     public BackupClient backups() {
@@ -159,6 +171,8 @@ public final class WindlassClient implements AutoCloseable {
     /** Ends the calls that are under way, which throw. Close any writers first. */
     @Override
     public void close() {
+        transport.stopRetrying();
+        automaticHold.close();
         transport.close();
     }
 }

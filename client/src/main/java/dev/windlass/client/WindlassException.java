@@ -1,5 +1,6 @@
 package dev.windlass.client;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A call failed. The message names the cause. */
@@ -8,10 +9,23 @@ public final class WindlassException extends RuntimeException {
     public static final int NO_ANSWER = 0;
 
     private final int status;
+    private final @Nullable String refusal;
 
     WindlassException(int status, String message, @Nullable Throwable cause) {
+        this(status, message, cause, null);
+    }
+
+    private WindlassException(int status, String message, @Nullable Throwable cause, @Nullable String refusal) {
         super(message, cause);
         this.status = status;
+        this.refusal = refusal;
+    }
+
+    /** What the cluster has said tells more than the last attempt, which may have met a dead node. */
+    static WindlassException outOfPatience(String lastUrl, String lastFailure, @Nullable String refusal) {
+        String summary = refusal == null ? "No answer from the cluster" : "The cluster is refusing: " + refusal;
+        String last = lastUrl + (lastFailure.equals(refusal) ? "" : ": " + lastFailure);
+        return new WindlassException(NO_ANSWER, summary + ". Last tried " + last, null, refusal);
     }
 
     static WindlassException interrupted(InterruptedException cause) {
@@ -25,5 +39,10 @@ public final class WindlassException extends RuntimeException {
      */
     public int status() {
         return status;
+    }
+
+    /** Returns the reason that came with the last 429 or 503, if the call got one before its patience ran out. */
+    public Optional<String> refusal() {
+        return Optional.ofNullable(refusal);
     }
 }

@@ -22,6 +22,9 @@ final class FakeNode implements AutoCloseable {
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
 
+    /** Whether {@code /health} answers. Calls to it are neither recorded nor scripted. */
+    volatile boolean healthy;
+
     private final List<HttpHandler> script = new CopyOnWriteArrayList<>();
     private final CountDownLatch closed = new CountDownLatch(1);
     private final HttpServer server;
@@ -35,6 +38,12 @@ final class FakeNode implements AutoCloseable {
             requests.add(new Request(exchange.getRequestURI().toString(), key, body, System.nanoTime()));
             script.get(Math.min(requests.size(), script.size()) - 1).handle(exchange);
         });
+        server.createContext("/health", exchange -> {
+            while (!healthy && closed.getCount() > 0) {
+                LockSupport.parkNanos(10_000_000);
+            }
+            exchange.sendResponseHeaders(200, -1);
+        });
         server.start();
     }
 
@@ -42,12 +51,20 @@ final class FakeNode implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     }
 
+    /** Takes the calls under a path out of the script. */
+    FakeNode serve(String path, HttpHandler handler) {
+        server.createContext(path, handler);
+        return this;
+    }
+
+    static void answer(HttpExchange exchange, int status, String body) throws IOException {
+        exchange.sendResponseHeaders(status, 0);
+        write(exchange, body);
+        exchange.close();
+    }
+
     FakeNode reply(int status, String body) {
-        return then(exchange -> {
-            exchange.sendResponseHeaders(status, 0);
-            write(exchange, body);
-            exchange.close();
-        });
+        return then(exchange -> answer(exchange, status, body));
     }
 
     FakeNode askAgain(int status, int seconds) {

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,7 +21,8 @@ class WindlassClientTest {
             Batch.of("k1", List.of(new Link("1", "caf\u00e9", 5, "card"), new Link("3", "4", 6)));
     private static final String VERDICT = """
             {"accepted": 1, "rejected": [{"index": 1, "reason": "late"}], "new_field": 0}""";
-    private static final ClientOptions QUICK = ClientOptions.defaults().withAttemptTimeout(Duration.ofSeconds(2));
+    private static final ClientOptions QUICK =
+            ClientOptions.defaults().withAttemptTimeout(Duration.ofSeconds(2)).withAutomaticHolds(false);
 
     @AutoClose
     private FakeNode first;
@@ -65,6 +67,78 @@ class WindlassClientTest {
         }
 
         assertThat(first.requests).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aSilentNodeIsUsedAgainOnceItsHealthAnswers() throws InterruptedException {
+        first.hang().reply(200, VERDICT);
+        second.reply(200, VERDICT);
+        client.send(BATCH);
+
+        first.healthy = true;
+        long start = System.nanoTime();
+        while (first.requests.size() < 2) {
+            client.send(BATCH);
+            Thread.sleep(20);
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(20));
+    }
+
+    /** With a time-out that doubled, the fifth attempt would begin 8 of them after the fourth. */
+    @Test
+    void aBatchIsGivenTheSameTimeInEveryAttempt() {
+        Duration timeout = Duration.ofMillis(500);
+        first.hang().hang().hang().hang().reply(200, VERDICT);
+        try (WindlassClient single = new WindlassClient(List.of(first.url()), QUICK.withAttemptTimeout(timeout))) {
+            single.send(BATCH);
+        }
+
+        assertThat(Duration.ofNanos(
+                        first.requests.get(4).nanos() - first.requests.get(3).nanos()))
+                .isLessThan(timeout.multipliedBy(6));
+    }
+
+    @Test
+    void aBatchMayTakeLongerThanTheTimeOutWhileItKeepsGoingOut() {
+        first.serve("/v1/links", exchange -> {
+            while (exchange.getRequestBody().readNBytes(1 << 20).length > 0) {
+                LockSupport.parkNanos(50_000_000);
+            }
+            FakeNode.answer(exchange, 200, VERDICT);
+        });
+        ClientOptions oneAttempt = QUICK.withPatience(Duration.ZERO);
+        try (WindlassClient single = new WindlassClient(List.of(first.url()), oneAttempt)) {
+            assertThat(single.send(Batch.ofCsv("large", new byte[60 << 20])).accepted())
+                    .isOne();
+        }
+    }
+
+    @Test
+    void aNodeThatHasLeftTheClusterIsForgotten() {
+        first.reply(200, statusWith(first, second)).reply(200, VERDICT);
+        second.reply(200, statusWith(first));
+        client.status();
+        client.status();
+
+        for (int call = 0; call < 4; call++) {
+            client.send(BATCH);
+        }
+
+        assertThat(second.requests).hasSize(1);
+    }
+
+    @Test
+    void aCallThatGivesUpNamesTheRefusalAndNotTheDeadNode() {
+        first.reply(429, "{\"detail\": \"short of memory\"}").breakAfter("{");
+        ClientOptions hasty = QUICK.withPatience(Duration.ofSeconds(2));
+        try (WindlassClient single = new WindlassClient(List.of(first.url()), hasty)) {
+            assertThatThrownBy(() -> single.send(BATCH))
+                    .hasMessageStartingWith("The cluster is refusing: short of memory")
+                    .isInstanceOfSatisfying(
+                            WindlassException.class,
+                            e -> assertThat(e.refusal()).contains("short of memory"));
+        }
     }
 
     @Test
