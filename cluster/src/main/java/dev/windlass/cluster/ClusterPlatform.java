@@ -63,24 +63,16 @@ public final class ClusterPlatform implements AutoCloseable {
             check.against(metadata);
             known.awaitListed();
             BookKeeperLedgers ledgers = own(BookKeeperLedgers.start(config));
+            UUID cluster = config.identity().get().orElseThrow();
             ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
             LocalDisk disk = new LocalDisk(
                     copies,
-                    ledgers.clusterName(),
+                    cluster.toString(),
                     config.self().host(),
                     DiskSpace.of(config.dataDir())::spareBytes,
                     own(DirectorySize.watch(BookKeeperLedgers.directoryOf(config))));
             this.platform = new Platform(
-                    UUID.fromString(ledgers.clusterName()),
-                    scheduler,
-                    network,
-                    ledgers,
-                    metadata,
-                    scratch,
-                    pages,
-                    memory,
-                    disk,
-                    known::lineup);
+                    cluster, scheduler, network, ledgers, metadata, scratch, pages, memory, disk, known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;

@@ -1,12 +1,14 @@
 package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.engine.platform.Ledgers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** One node's bookie, its client of all bookies, and the repair of its copies. */
@@ -14,15 +16,12 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     /** Longer than a restart takes, so that a restart moves no data. */
     private static final Duration GIVE_UP_ON_NODE_AFTER = Duration.ofSeconds(60);
 
-    private final String clusterName;
     private final Peers peers;
     private final Catalog catalog;
     private final LedgerClient client;
     private final BookieSupervisor supervisor;
 
-    private BookKeeperLedgers(
-            String clusterName, Peers peers, Catalog catalog, LedgerClient client, BookieSupervisor supervisor) {
-        this.clusterName = clusterName;
+    private BookKeeperLedgers(Peers peers, Catalog catalog, LedgerClient client, BookieSupervisor supervisor) {
         this.peers = peers;
         this.catalog = catalog;
         this.client = client;
@@ -35,7 +34,7 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     }
 
     public static Path directoryOf(NodeConfig config) {
-        return config.dataDir().resolve("ledgers");
+        return DataDirectory.ledgersIn(config.dataDir());
     }
 
     static BookKeeperLedgers start(NodeConfig config, Duration giveUpOnNodeAfter, DiskSpace space)
@@ -44,12 +43,12 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
         Catalog catalog = new Catalog(config);
         LedgerClient client = null;
         try {
-            String clusterName = catalog.join();
-            StoreDirectory directory = new StoreDirectory(directoryOf(config), clusterName);
+            UUID cluster = catalog.join();
+            StoreDirectory directory = new StoreDirectory(directoryOf(config), cluster);
             client = new LedgerClient(peers, catalog);
             BookieSupervisor supervisor = new BookieSupervisor(peers, catalog, client, directory, space);
             supervisor.start();
-            return new BookKeeperLedgers(clusterName, peers, catalog, client, supervisor);
+            return new BookKeeperLedgers(peers, catalog, client, supervisor);
         } catch (IOException | InterruptedException | RuntimeException e) {
             if (client != null) {
                 client.close();
@@ -57,11 +56,6 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
             catalog.close();
             throw e;
         }
-    }
-
-    /** Returns the name that was drawn when the cluster was created. */
-    public String clusterName() {
-        return clusterName;
     }
 
     @Override

@@ -70,14 +70,14 @@ final class Catalog implements AutoCloseable {
     }
 
     /** Sets the catalog up unless another node has, and binds this node to its cluster. It waits for ZooKeeper. */
-    String join() throws IOException, InterruptedException {
+    UUID join() throws IOException, InterruptedException {
         String root = Futures.awaitZooKeeper(() -> session.call(this::readOrCreateRoot));
         if (!root.startsWith(FORMAT)) {
             throw new IOException("The ledger catalog was written by a newer version of Windlass");
         }
         UUID cluster = IdentityRecord.parse(root);
         known.identity().bind(cluster, "The voters' metadata");
-        return cluster.toString();
+        return cluster;
     }
 
     CompletableFuture<Versioned<LedgerMetadata>> create(LedgerMetadata metadata) {

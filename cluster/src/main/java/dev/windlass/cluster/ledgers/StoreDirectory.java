@@ -27,8 +27,7 @@ final class StoreDirectory {
     private final Path root;
 
     /** Refuses another cluster's store, since the bookie would delete every ledger that the catalog does not know. */
-    StoreDirectory(Path root, String clusterName) throws IOException {
-        UUID cluster = UUID.fromString(clusterName);
+    StoreDirectory(Path root, UUID cluster) throws IOException {
         this.root = root;
         DurableFiles.createDirectories(root);
         ClusterStamp stamp = new ClusterStamp(root);
