@@ -25,6 +25,7 @@ public final class KnownNodes {
     private volatile Set<Integer> slow = Set.of();
     private volatile boolean waiting;
     private volatile boolean served;
+    private volatile boolean diskRefusingWrites;
 
     KnownNodes(int id, NodeList configured) {
         this.id = id;
@@ -121,6 +122,15 @@ public final class KnownNodes {
     /** Tells whether this process has been announced, and has passed all checks that come before its admission. */
     public boolean isWaitingToJoin() {
         return waiting && isExpected();
+    }
+
+    /** Tells whether this process should vote, and cannot until its disk takes writes again. */
+    public boolean isDiskRefusingWrites() {
+        return diskRefusingWrites;
+    }
+
+    public void setDiskRefusingWrites(boolean refusing) {
+        diskRefusingWrites = refusing;
     }
 
     /** Completes when this process should end. It does no harm by running on for a while. */

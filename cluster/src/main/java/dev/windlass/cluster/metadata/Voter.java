@@ -218,8 +218,10 @@ public final class Voter implements AutoCloseable {
         while (true) {
             try {
                 history.checkRoom();
+                config.known().setDiskRefusingWrites(false);
                 return;
             } catch (IOException e) {
+                config.known().setDiskRefusingWrites(true);
                 progress.warn("Node %d cannot vote until %s takes writes: %s"
                         .formatted(config.id(), history.root(), e.getMessage()));
                 Thread.sleep(RETRY_INTERVAL);

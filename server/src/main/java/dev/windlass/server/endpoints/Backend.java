@@ -142,9 +142,10 @@ public final class Backend {
     }
 
     ClusterStatus status() {
-        if (engine != null) {
-            return engine().status();
-        }
+        return new DiskOutage(node).explained(engine != null ? engine().status() : statusWhileStarting());
+    }
+
+    private ClusterStatus statusWhileStarting() {
         List<NodeStatus> nodes = node.known()
                 .lineup()
                 .nodes()

@@ -43,6 +43,10 @@ public record Route(
         return new Route(method, pattern, access, lane, endpoint, parameters, true);
     }
 
+    public Route answeredBy(Endpoint other) {
+        return new Route(method, pattern, access, lane, other, parameters, takesBody);
+    }
+
     List<String> methods() {
         return method.equals("GET") ? List.of("GET", "HEAD") : List.of(method);
     }

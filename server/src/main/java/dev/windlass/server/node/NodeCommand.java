@@ -18,6 +18,7 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.DiskOutage;
 import dev.windlass.server.endpoints.Routes;
 import dev.windlass.server.endpoints.Services;
 import dev.windlass.server.http.Capacity;
@@ -223,7 +224,9 @@ public final class NodeCommand implements Callable<Integer> {
     private void serveHttp(NodeConfig config, Backend backend, Capacity capacity, Optional<NodeSecurity> security) {
         List<Route> routes = new ArrayList<>(Routes.of(backend));
         security.ifPresent(secured -> routes.addAll(secured.routes()));
-        Guard guard = security.isPresent() ? security.get() : Guard.OPEN;
+        DiskOutage outage = new DiskOutage(config);
+        routes.replaceAll(outage::explaining);
+        Guard guard = outage.explaining(security.isPresent() ? security.get() : Guard.OPEN);
         List<String> hostNames = new ArrayList<>(httpHosts);
         hostNames.add(config.self().host());
         String address = bind + ":" + config.self().port(Port.HTTP);

@@ -1,0 +1,54 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.server.http.Guard;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Route;
+
+/**
+ * Names this node's own disk while that keeps its voter down. Every other part of the node sees only that the voters or the
+ * coordinator do not answer, and would send an operator looking for a fault in the network.
+ */
+public record DiskOutage(NodeConfig node) {
+    /** Callers without a token see this too, so it names no path. */
+    private static final String CAUSE =
+            "This node's disk is full or fails writes. The node goes on by itself once the disk takes writes again";
+
+    public Route explaining(Route route) {
+        return route.answeredBy((call, reply) -> {
+            try {
+                route.endpoint().answer(call, reply);
+            } catch (Problem problem) {
+                throw explained(problem);
+            }
+        });
+    }
+
+    public Guard explaining(Guard guard) {
+        return arrival -> {
+            try {
+                return guard.admit(arrival);
+            } catch (Problem problem) {
+                throw explained(problem);
+            }
+        };
+    }
+
+    ClusterStatus explained(ClusterStatus status) {
+        return status.coordinator() == null && node.known().isDiskRefusingWrites()
+                ? ClusterStatus.unsure(status.clock(), status.epoch(), explained(status.blockedBy()), status.nodes())
+                : status;
+    }
+
+    private Problem explained(Problem problem) {
+        return problem.status() == 503 && node.known().isDiskRefusingWrites()
+                ? problem.with("detail", explained(String.valueOf(problem.getMessage())))
+                : problem;
+    }
+
+    /** Among several voters, this disk may not be the only cause. */
+    private String explained(String symptom) {
+        return node.voters().size() == 1 ? CAUSE : CAUSE + ". " + symptom;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.windlass.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A limit of 0 on the size of a process's files fails its writes as a full disk does, and needs no mount. */
+class FullDiskIT {
+    private static final String PRLIMIT = "/usr/bin/prlimit";
+    private static final String CAUSE = "disk is full";
+
+    @Test
+    void aSingleNodeNamesItsDiskAndGoesOnOnceThatTakesWrites(@TempDir Path directory) throws Exception {
+        assumeTrue(Files.isExecutable(Path.of(PRLIMIT)));
+        try (RunningCluster cluster = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            Caller node = cluster.node(0);
+            cluster.send(0, "before", "1,2,0\n");
+
+            limitFileSize(cluster, "0");
+            RunningCluster.await(
+                    "the status to name the disk", () -> blocker(node).contains(CAUSE));
+            assertThat(blocker(node)).doesNotContain("voters", "coordinator");
+            assertThat(node.post("/v1/deny-list/add", "{\"accounts\": [\"7\"]}")
+                            .problem(503, CAUSE)
+                            .toString())
+                    .doesNotContain("voters");
+
+            limitFileSize(cluster, "unlimited");
+            cluster.send(0, "after", "2,3,1\n");
+            assertThat(cluster.publish(0).get("links").asInt()).isEqualTo(2);
+            assertThat(blocker(node)).doesNotContain(CAUSE);
+        }
+    }
+
+    private static String blocker(Caller node) {
+        return node.get("/v1/status").json().get("blocked_by").asString();
+    }
+
+    private static void limitFileSize(RunningCluster cluster, String bytes) throws IOException, InterruptedException {
+        String pid = Long.toString(cluster.process(0).pid());
+        assertThat(new ProcessBuilder(PRLIMIT, "--pid", pid, "--fsize=" + bytes + ":")
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}
