@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import dev.windlass.client.Hold;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
@@ -18,22 +19,15 @@ final class Closer {
     private static final Duration MAX_TTL = Duration.ofHours(1);
     private static final int MAX_GROUP_CHARS = 100;
 
-    private static final int RENEWALS_PER_TTL = 20;
-
     private final WindlassClient client;
     private final Topics topics;
     private final Commits commits;
     private final Watermark watermark;
-    private final String holdName;
-
-    /** With no source running, every partition lags, so the hold lasts as long as a lagging partition may. */
-    private final Duration holdTtl;
+    private final Hold hold;
 
     private Status cluster;
     private long lookedAtNanos = System.nanoTime();
     private long lookIntervalNanos;
-    private long heldWindow = -1;
-    private long renewAtNanos = System.nanoTime();
 
     Closer(SourceSettings settings, WindlassClient client, Topics topics, Commits commits, Status cluster) {
         this.client = client;
@@ -41,8 +35,9 @@ final class Closer {
         this.commits = commits;
         this.cluster = cluster;
         watermark = new Watermark(settings);
-        holdName = holdNameOf(settings.group());
-        holdTtl = Duration.ofMillis(Math.clamp(settings.maxHold().toMillis(), MIN_TTL.toMillis(), MAX_TTL.toMillis()));
+        // With no source running, every partition lags, so the hold lasts as long as a lagging partition may.
+        long ttlMillis = Math.clamp(settings.maxHold().toMillis(), MIN_TTL.toMillis(), MAX_TTL.toMillis());
+        hold = new Hold(client, holdNameOf(settings.group()), Duration.ofMillis(ttlMillis));
     }
 
     private static String holdNameOf(String group) {
@@ -75,7 +70,8 @@ final class Closer {
                 if (cluster.isOnManualClock() && firstOpen > clusterFirstOpen) {
                     client.advanceWatermark(cluster.startOf(firstOpen));
                 }
-                hold(firstOpen);
+                // The hold does nothing on the manual clock, but must be in place when the cluster goes live.
+                hold.keepFrom(cluster.startOf(firstOpen));
             }
         } finally {
             lookedAtNanos = System.nanoTime();
@@ -96,14 +92,5 @@ final class Closer {
         lookIntervalNanos = Math.max(MIN_LOOK_INTERVAL.toNanos(), lookNanos);
         long countedNanos = waitedNanos + Math.min(lookNanos, Topics.END_OFFSET_PATIENCE.toNanos());
         return watermark.advance(sightings, cluster, nowMillis, Duration.ofNanos(cluster.ready() ? countedNanos : 0));
-    }
-
-    /** The hold does nothing on the manual clock, but must be in place when the cluster goes live. */
-    private void hold(long window) {
-        if (System.nanoTime() - renewAtNanos >= 0 || (window > heldWindow && !cluster.isOnManualClock())) {
-            client.hold(holdName, cluster.startOf(window), holdTtl);
-            heldWindow = window;
-            renewAtNanos = System.nanoTime() + holdTtl.toNanos() / RENEWALS_PER_TTL;
-        }
     }
 }
