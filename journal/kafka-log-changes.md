@@ -80,7 +80,11 @@ scripted tests had not:
 | consumer | 16 | 1,118,366 | 0 | 225 | Four unfinished batches vanished, were given up, and came back under new keys. |
 
 I had known of the second, and had written it down as too rare to mend. But an unfinished batch is always at the end of the log, which is
-just what an election takes. A commit now keeps the keys of up to 16 lost batches.
+just what an election takes. A commit now keeps the keys of up to 16 lost batches. One more run under each protocol, with 33 elections
+between them, then skipped no record and counted none twice.
+
+On four cores shared with the broker and one node, 6 million links took the last release's source 17.0, 17.3 and 15.1 s, and this one 16.3, 19.9
+and 16.5 s, in turns. Their CPU times were 27.7, 28.8 and 24.4 s against 27.7, 35.3 and 26.0 s. Starting on 200 partitions took 4.2 s against 5.5 s.
 
 ## What a 422 means
 

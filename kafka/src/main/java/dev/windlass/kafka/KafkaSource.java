@@ -205,8 +205,10 @@ public final class KafkaSource {
     private void tolerate(RuntimeException failure) {
         String cause = String.valueOf(failure.getMessage());
         switch (failure) {
-            case WindlassException refusal
-            when PASSING.contains(refusal.status()) -> outages.note(Dependency.CLUSTER, cause, System.nanoTime());
+            case WindlassException call
+            when PASSING.contains(call.status()) ->
+                // A refusal is the same cause whichever node gave it.
+                outages.note(Dependency.CLUSTER, call.refusal().orElse(cause), System.nanoTime());
             case RetriableException _ -> outages.note(Dependency.KAFKA, cause, System.nanoTime());
             case RebalanceInProgressException _,
                     CommitFailedException _,

@@ -108,10 +108,10 @@ public final class KafkaCommand extends RemoteCommand {
 
     private String lastReport = "";
 
-    /** The source logs each cause of an outage once, in place of every attempt. */
+    /** The source logs each cause of an outage once, in place of every attempt, and keeps one hold for its group. */
     @Override
     ClientOptions adjust(ClientOptions options) {
-        return options.withOnRetry(_ -> {});
+        return options.withOnRetry(_ -> {}).withAutomaticHolds(false);
     }
 
     @Override
