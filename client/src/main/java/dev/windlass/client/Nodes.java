@@ -10,30 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows, and which to ask next. Safe for use by many threads. */
 final class Nodes {
-    private static final Duration CHECKS_APART = Duration.ofSeconds(1);
-
-    /** How a node has last behaved, from the best to the worst. */
-    enum Standing {
-        ANSWERS,
-        /** It refuses or breaks connections, which costs a call no time. */
-        BROKEN,
-        SILENT
-    }
-
     /** A node to ask, once a wait is over. */
     record Choice(Node node, Duration delay) {}
 
     /** Its fields belong to the {@link Nodes}. */
     static final class Node {
-        final String url;
-        private Standing standing = Standing.ANSWERS;
+        final URI url;
         private long notBeforeNanos = System.nanoTime();
-        private long checkAtNanos = notBeforeNanos;
-        private boolean isBeingChecked;
         private boolean wasListed;
 
         private Node(String url) {
-            this.url = url;
+            this.url = URI.create(url);
         }
     }
 
@@ -59,11 +46,11 @@ final class Nodes {
      * Otherwise a proxy or a tunnel is in between, and the cluster's own addresses may lead somewhere else from here.
      */
     synchronized void learn(List<String> urls) {
-        List<String> known = nodes.stream().map(node -> node.url).toList();
+        List<String> known = nodes.stream().map(node -> node.url.toString()).toList();
         if (!Collections.disjoint(known, urls)) {
             urls.stream().filter(url -> !known.contains(url)).forEach(url -> nodes.add(new Node(url)));
-            nodes.removeIf(node -> node.wasListed && !urls.contains(node.url));
-            nodes.forEach(node -> node.wasListed = urls.contains(node.url));
+            nodes.removeIf(node -> node.wasListed && !urls.contains(node.url.toString()));
+            nodes.forEach(node -> node.wasListed = urls.contains(node.url.toString()));
         }
     }
 
@@ -72,11 +59,11 @@ final class Nodes {
      *
      * @param failed the node that this call has just failed on, if any
      */
-    synchronized Choice choose(@Nullable Node failed) {
+    synchronized Choice choose(FailedNodes standings, @Nullable Node failed) {
         long now = System.nanoTime();
         Node best = Collections.min(
                 nodes,
-                Comparator.<Node, Standing>comparing(node -> node.standing)
+                Comparator.comparing((Node node) -> standings.standingOf(node.url))
                         .thenComparing(node -> node.equals(failed))
                         .thenComparingLong(node -> Math.max(0, node.notBeforeNanos - now)));
         nodes.remove(best);
@@ -84,31 +71,9 @@ final class Nodes {
         return new Choice(best, Duration.ofNanos(Math.max(0, best.notBeforeNanos - now)));
     }
 
-    /** Returns the failed nodes whose health is to be asked now. Each stays with the caller until {@link #noteChecked}. */
-    synchronized List<Node> takeForChecks() {
-        long now = System.nanoTime();
-        List<Node> due = nodes.stream()
-                .filter(node ->
-                        node.standing != Standing.ANSWERS && !node.isBeingChecked && now - node.checkAtNanos >= 0)
-                .toList();
-        due.forEach(node -> node.isBeingChecked = true);
-        return due;
-    }
-
-    synchronized void noteChecked(Node node, Standing standing) {
-        node.standing = standing;
-        node.isBeingChecked = false;
-        node.checkAtNanos = System.nanoTime() + CHECKS_APART.toNanos();
-    }
-
-    synchronized void noteAnswer(Node node, Duration retryAfter) {
-        node.standing = Standing.ANSWERS;
+    synchronized void leaveAlone(Node node, Duration retryAfter) {
         if (retryAfter.isPositive()) {
             node.notBeforeNanos = System.nanoTime() + retryAfter.toNanos();
         }
-    }
-
-    synchronized void noteFailure(Node node, Standing standing) {
-        node.standing = standing;
     }
 }

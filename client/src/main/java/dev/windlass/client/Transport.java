@@ -13,7 +13,6 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -38,6 +37,7 @@ final class Transport implements AutoCloseable {
     private final ClientOptions options;
     private final Login login;
     private final HttpClient http;
+    private final FailedNodes failed;
     private volatile boolean closing;
 
     Transport(Nodes nodes, ClientOptions options) {
@@ -45,6 +45,7 @@ final class Transport implements AutoCloseable {
         this.options = options;
         login = new Login(options.token(), options.tls());
         http = login.httpClient().build();
+        failed = new FailedNodes(http, options.attemptTimeout());
     }
 
     /** Returns the reply as a record. One that is cut short is asked for again. */
@@ -77,7 +78,7 @@ final class Transport implements AutoCloseable {
         int timeouts = 0;
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         String refusal = null;
-        Nodes.Choice choice = choose(null);
+        Nodes.Choice choice = nodes.choose(failed, null);
         Duration pause = choice.delay();
         while (true) {
             sleep(pause);
@@ -91,7 +92,8 @@ final class Transport implements AutoCloseable {
                         send(call, node.url, options.attemptTimeout().multipliedBy(1L << doublings));
                 InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
-                nodes.noteAnswer(node, retryAfter);
+                failed.noteAnswer(node.url);
+                nodes.leaveAlone(node, retryAfter);
                 if (response.statusCode() / 100 == 2) {
                     return reader.read(body);
                 }
@@ -104,41 +106,19 @@ final class Transport implements AutoCloseable {
                 pause = response.statusCode() == OVERLOADED ? longer(pause, retryAfter) : pause;
             } catch (IOException e) {
                 failure = describe(e, node.url);
-                nodes.noteFailure(node, standingAfter(e));
+                failed.noteFailure(node.url, e);
                 timeouts += e instanceof HttpTimeoutException ? 1 : 0;
             }
-            choice = choose(node);
+            choice = nodes.choose(failed, node);
             pause = longer(pause, choice.delay());
             if (closing || pause.plusNanos(System.nanoTime() - start).compareTo(options.patience()) > 0) {
-                throw WindlassException.outOfPatience(node.url, failure, refusal);
+                throw WindlassException.outOfPatience(node.url.toString(), failure, refusal);
             }
             options.onRetry().accept(node.url + ": " + failure);
         }
     }
 
-    /** A node that has failed is asked for its health on the side, so that no call has to find out whether it is back. */
-    private Nodes.Choice choose(Nodes.@Nullable Node failed) {
-        nodes.takeForChecks().forEach(node -> Thread.startVirtualThread(() -> check(node)));
-        return nodes.choose(failed);
-    }
-
-    private void check(Nodes.Node node) {
-        Nodes.Standing standing = Nodes.Standing.BROKEN;
-        try {
-            send(Call.get("/health"), node.url, options.attemptTimeout()).body().close();
-            standing = Nodes.Standing.ANSWERS;
-        } catch (IOException e) {
-            standing = standingAfter(e);
-        } finally {
-            nodes.noteChecked(node, standing);
-        }
-    }
-
-    private static Nodes.Standing standingAfter(IOException failure) {
-        return failure instanceof HttpTimeoutException ? Nodes.Standing.SILENT : Nodes.Standing.BROKEN;
-    }
-
-    private HttpResponse<InputStream> send(Call call, String url, Duration timeout) throws IOException {
+    private HttpResponse<InputStream> send(Call call, URI url, Duration timeout) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.target()));
         call.headers().forEach(request::header);
         byte[] body = call.body();
@@ -175,7 +155,7 @@ final class Transport implements AutoCloseable {
     }
 
     /** Returns why an attempt failed, or throws if asking again cannot help. */
-    private static String describe(IOException failure, String url) {
+    private static String describe(IOException failure, URI url) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof CertificateException) {
                 throw new WindlassException(

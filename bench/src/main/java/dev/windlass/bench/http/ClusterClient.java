@@ -22,7 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The calls whose replies are JSON. Each returns only once some node has answered. */
 public record ClusterClient(Nodes nodes) {
     private static final JsonMapper JSON = JsonMapper.shared();
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT = Nodes.TIMEOUT;
     /** Short, because a wait on a paused node is time in which the client does not see the window. */
     private static final Duration WINDOW_WAIT = Duration.ofSeconds(1);
 
@@ -113,7 +113,8 @@ public record ClusterClient(Nodes nodes) {
                 summary.required("links").asLong(),
                 summary.required("accounts").asLong(),
                 summary.required("components").asLong(),
-                summary.required("supersteps").asInt());
+                summary.required("supersteps").asInt(),
+                summary.path("retry_wait_ms").asLong(0));
     }
 
     public JsonNode read(String path) throws InterruptedException {

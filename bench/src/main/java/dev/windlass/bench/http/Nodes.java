@@ -1,17 +1,23 @@
 package dev.windlass.bench.http;
 
+import dev.windlass.client.FailedNodes;
 import dev.windlass.client.Login;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /** The nodes of a cluster. Spreads calls over them, and repeats each on the next node until one answers. */
 public final class Nodes implements AutoCloseable {
+    /** The longest that a client may wait for a node, if its links are never to be late. */
+    static final Duration TIMEOUT = Duration.ofSeconds(4);
+
     private static final Duration FIRST_PAUSE = Duration.ofMillis(5);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
 
@@ -20,6 +26,7 @@ public final class Nodes implements AutoCloseable {
     private final Duration patience;
     private final AtomicInteger turn = new AtomicInteger();
     private final HttpClient http;
+    private final FailedNodes failed;
     private volatile List<Integer> passedOver = List.of();
 
     /** One try of a call. An {@link IOException} means that there is no answer yet. */
@@ -38,6 +45,7 @@ public final class Nodes implements AutoCloseable {
         this.urls = List.copyOf(urls);
         this.login = login;
         this.http = login.httpClient().connectTimeout(Duration.ofSeconds(2)).build();
+        this.failed = new FailedNodes(http, TIMEOUT);
         this.patience = patience;
     }
 
@@ -63,13 +71,16 @@ public final class Nodes implements AutoCloseable {
         Duration pause = FIRST_PAUSE;
         for (int node = firstNode; ; node++) {
             int id = Math.floorMod(node, urls.size());
-            if (passedOver.contains(id)) {
+            if (passedOver.contains(id) || isAvoided(id)) {
                 continue;
             }
             URI url = urls.get(id);
             try {
                 return attempt.on(url);
             } catch (IOException e) {
+                if (e instanceof HttpTimeoutException) {
+                    failed.noteFailure(url, e);
+                }
                 if (System.nanoTime() - startNanos > patience.toNanos()) {
                     throw new RequestFailure("%s had no answer for %d s; last, from %s: %s"
                             .formatted(call, patience.toSeconds(), url, e));
@@ -79,6 +90,16 @@ public final class Nodes implements AutoCloseable {
             Thread.sleep(pause);
             pause = Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
         }
+    }
+
+    /** A node that has let a call time out is left alone until its health answers, while there is another. */
+    private boolean isAvoided(int node) {
+        return isSilent(node)
+                && IntStream.range(0, urls.size()).anyMatch(other -> !passedOver.contains(other) && !isSilent(other));
+    }
+
+    private boolean isSilent(int node) {
+        return failed.standingOf(urls.get(node)) == FailedNodes.Standing.SILENT;
     }
 
     <T> HttpResponse<T> send(HttpRequest.Builder request, HttpResponse.BodyHandler<T> body)

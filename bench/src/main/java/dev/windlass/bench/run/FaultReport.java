@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 
 /** What each kind of fault has cost. A call counts against the last fault that began before it was due. */
 record FaultReport(List<Strike> strikes, List<Measurement> windows, Latencies lookups, Latencies acknowledgements) {
-    private record Cost(Fault fault, double lag, double lookup, double acknowledgement, double lookupOnReturn) {}
+    private record Cost(
+            Fault fault, double lag, double retryWait, double lookup, double acknowledgement, double lookupOnReturn) {}
 
     void print(PrintWriter out, List<Fault> faults) {
         List<Cost> costs = costs();
@@ -24,6 +25,7 @@ record FaultReport(List<Strike> strikes, List<Measurement> windows, Latencies lo
             }
             out.println(fault + ", " + own.size() + " injected");
             print(out, Series.of("publish lag", own, Cost::lag));
+            print(out, Series.of("without the wait for retries", own, cost -> cost.lag() - cost.retryWait()));
             print(out, Series.of("longest acknowledgement", own, Cost::acknowledgement));
             if (lookups.count() > 0) {
                 print(out, Series.of("longest lookup", own, Cost::lookup));
@@ -39,7 +41,8 @@ record FaultReport(List<Strike> strikes, List<Measurement> windows, Latencies lo
             long endNanos = i + 1 < strikes.size() ? strikes.get(i + 1).beginNanos() : System.nanoTime();
             costs.add(new Cost(
                     strike.fault(),
-                    lagSeconds(strike.window()),
+                    measured(strike.window()).lagSeconds(),
+                    measured(strike.window()).summary().retryWaitMs() / 1e3,
                     lookups.longestSeconds(strike.beginNanos(), endNanos),
                     acknowledgements.longestSeconds(strike.beginNanos(), endNanos),
                     lookups.longestSeconds(strike.returnNanos(), endNanos)));
@@ -47,9 +50,8 @@ record FaultReport(List<Strike> strikes, List<Measurement> windows, Latencies lo
         return costs;
     }
 
-    private double lagSeconds(long window) {
-        return windows.get((int) (window - windows.getFirst().summary().window()))
-                .lagSeconds();
+    private Measurement measured(long window) {
+        return windows.get((int) (window - windows.getFirst().summary().window()));
     }
 
     private static void print(PrintWriter out, Series series) {

@@ -32,7 +32,10 @@ class FaultReportTest {
 
         assertThat(out.toString())
                 .contains(
-                        "kill-worker, 2 injected", "publish lag: worst 2.50 s (1.50 2.50)", "kill-all: never injected")
+                        "kill-worker, 2 injected",
+                        "publish lag: worst 2.50 s (1.50 2.50)",
+                        "without the wait for retries: worst 1.50 s (0.50 1.50)",
+                        "kill-all: never injected")
                 .containsPattern("longest lookup: worst 8\\S+ s \\(8\\S+ 5\\S+\\)")
                 .containsPattern("longest lookup on return: worst 7\\S+ s \\(7\\S+ 4\\S+\\)");
     }
@@ -43,6 +46,6 @@ class FaultReportTest {
 
     private static Measurement window(long number, double lagSeconds) {
         return new Measurement(
-                Shape.PAYMENTS, new WindowSummary(number, 0, 0, 0, 0, 0, 0), lagSeconds, new Usage(0, 0), 0, 0);
+                Shape.PAYMENTS, new WindowSummary(number, 0, 0, 0, 0, 0, 0, 1_000), lagSeconds, new Usage(0, 0), 0, 0);
     }
 }

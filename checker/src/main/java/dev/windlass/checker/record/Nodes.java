@@ -3,6 +3,7 @@ package dev.windlass.checker.record;
 import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Event;
 import dev.windlass.client.Exchanges;
+import dev.windlass.client.FailedNodes;
 import dev.windlass.client.Login;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +67,7 @@ public final class Nodes implements AutoCloseable {
     private final Login login;
     private final Consumer<Event> history;
     private final HttpClient client;
+    private final FailedNodes failed;
 
     public Nodes(List<URI> urls, Duration timeout, Login login, Consumer<Event> history) {
         this.urls = new CopyOnWriteArrayList<>(urls);
@@ -72,6 +75,7 @@ public final class Nodes implements AutoCloseable {
         this.timeout = timeout;
         this.login = login;
         this.client = login.httpClient().build();
+        this.failed = new FailedNodes(client, timeout);
         this.history = history;
     }
 
@@ -119,14 +123,21 @@ public final class Nodes implements AutoCloseable {
         return askUntilAnswered(any(), request, parser);
     }
 
-    /** Tries one node, and then the members in turn until one answers. */
+    /** Tries one node, and then the members in turn until one answers. Like any client that must not be late, it avoids silent ones. */
     <T> T askUntilAnswered(int first, Request request, Parser<T> parser) throws InterruptedException {
         for (int node = first; ; node = memberAfter(node)) {
+            if (isSilent(node) && !members.stream().allMatch(this::isSilent)) {
+                continue;
+            }
             Optional<T> answer = ask(node, request, parser);
             if (answer.isPresent()) {
                 return answer.get();
             }
         }
+    }
+
+    private boolean isSilent(int node) {
+        return failed.standingOf(urls.get(node)) == FailedNodes.Standing.SILENT;
     }
 
     /** One try. When there is no answer it pauses briefly, so that callers may simply loop. */
@@ -137,8 +148,10 @@ public final class Nodes implements AutoCloseable {
         } catch (Reply.MalformedException | JacksonException | NumberFormatException | CSVException e) {
             var call = new Call(node, startUs, Clock.nowUs());
             history.accept(new Event.Malformed(call, request.path(), String.valueOf(e.getMessage())));
+        } catch (HttpTimeoutException silence) {
+            failed.noteFailure(urls.get(node), silence);
         } catch (IOException noAnswer) {
-            // A time-out, a broken connection, 429 or 503: all are allowed at any time.
+            // Like a time-out, a broken connection, 429 and 503 are allowed at any time.
         }
         Thread.sleep(RETRY_PAUSE);
         return Optional.empty();

@@ -16,7 +16,7 @@ public enum Promise {
     TRUE_REASONS,
     /** A window that should be kept can be read. */
     RETENTION,
-    /** An outage, or a lagging Kafka partition, does not make links late. */
+    /** A failure, a refusal or a lagging Kafka partition, does not make links late. */
     OUTAGE,
     /** A restored cluster answers as the original did, and carries on from there. */
     RESTORE,

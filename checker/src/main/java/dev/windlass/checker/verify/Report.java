@@ -42,7 +42,7 @@ public record Report(
                 changes of nodes   %,d, with %,d verdicts repeated across them
                 restored cluster   %,d reads
                 overdue statuses   %,d
-                outages of ingest  %,d; %,d links on time waited out one, or a lagging partition
+                outages of ingest  %,d; %,d links on time had to wait past their grace or out an outage
                 timely links       %.3f%% rejected
                 publish lag        %s
                 time to a verdict  %s

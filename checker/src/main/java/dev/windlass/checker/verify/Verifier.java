@@ -38,7 +38,7 @@ public final class Verifier {
 
     private Report run() {
         var ledger = new Ledger(history.run().traffic());
-        var outages = new Outages(history);
+        var outages = new Outages(history, limits.clockError());
         VerdictChecks.Tally verdicts = new VerdictChecks(history, timeline, outages, violations).check(ledger);
         long overdueStatuses = new OrderChecks(timeline, violations).check(history);
         Map<ReadKind, List<Long>> compared = new ContentChecks(history, violations).check(ledger);

@@ -10,6 +10,8 @@ import dev.windlass.server.files.Tally;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,9 +59,13 @@ class RemoteCommandsIT {
     void theExamplesInTheDocsRun() throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
-        assertThat(runExample("sh", "bash", "-e")).contains("\"account\":\"bob\",\"label\":\"ann\",\"size\":3");
-        assertThat(runExample("python", "python3")).contains("5 accounts");
-        assertThat(runExample("java", java, "-cp", ROOT + "/server/target/lib/*"))
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String urls = "http://127.0.0.1:" + silent.getLocalPort() + "," + url;
+            assertThat(runExample(urls, "sh", "bash", "-e"))
+                    .contains("\"account\":\"bob\",\"label\":\"ann\",\"size\":3");
+            assertThat(runExample(urls, "python", "python3")).contains("5 accounts");
+        }
+        assertThat(runExample(url, "java", java, "-cp", ROOT + "/server/target/lib/*"))
                 .contains("5 links");
     }
 
@@ -208,14 +214,14 @@ class RemoteCommandsIT {
                 Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));
     }
 
-    private static String runExample(String language, String... interpreter) throws Exception {
+    private static String runExample(String urls, String language, String... interpreter) throws Exception {
         Matcher block = Pattern.compile("(?s)```" + language + "\n(.*?)```")
                 .matcher(Files.readString(ROOT.resolve("docs/client.md")));
         assertThat(block.find()).isTrue();
         Path script = Files.writeString(folder.resolve("Example." + language), block.group(1));
         ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(interpreter), Stream.of(script.toString()))
                 .toList());
-        builder.environment().put("WINDLASS_URL", url);
+        builder.environment().put("WINDLASS_URL", urls);
         builder.environment().put("no_proxy", "127.0.0.1");
         Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
