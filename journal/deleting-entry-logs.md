@@ -37,3 +37,8 @@ the ends of ledgers, so one read for each fragment finds it, and it is refilled 
 
 Waiting for the first published window was the obvious rule, but a cluster on the manual clock, or with a held window, may never publish.
 So the check pauses while the engine has work and runs when it has none, and after a minute it stops giving way.
+
+The gain is small at the size that I measured. One node with 2.2 GB of ledgers in the page cache was killed and started on one core,
+alternately with and without the pause. Its first window was published after 16.9, 12.8, 13.2 and 12.1 s with the pause, and after 14.3,
+14.8, 13.5 and 13.0 s without. With the pause, `fully_replicated` came 5 to 6 s after that window, instead of with it. A cold disk, where
+the check also competes for reads, has not been measured.
