@@ -18,6 +18,7 @@ import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.bidi.browsingcontext.BrowsingContext;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.interactions.PointerInput;
@@ -133,9 +134,12 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
 
     /** Replaces what an input holds. */
     void type(String selector, String text) {
-        untilDone(
-                selector,
-                () -> driver.findElement(By.cssSelector(selector)).sendKeys(Keys.chord(Keys.CONTROL, "a"), text));
+        untilDone(selector, () -> {
+            WebElement input = driver.findElement(By.cssSelector(selector));
+            // Firefox's driver holds the control key until the end of the call.
+            input.sendKeys(Keys.chord(Keys.CONTROL, "a"));
+            input.sendKeys(text);
+        });
     }
 
     /** Replaces what an input holds, and presses Enter. */
