@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ record Diagnosis(
         ClusterStatus.Reserves reserves,
         long leastEcho) {
     static final long ANY_ECHO = 0;
+
+    private static final int COPIES = 3;
 
     ClusterStatus status(long clusterTime) {
         Plan plan = control.plan();
@@ -97,16 +100,28 @@ record Diagnosis(
                 : new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.RECOVERING, partitions, problem);
     }
 
-    private static String inWords(Lack lack, Report report) {
+    private String inWords(Lack lack, Report report) {
         return switch (lack) {
             case DISK -> "has a full disk";
             case PEER ->
                 report.unreachable().length > 0
                         ? "cannot reach nodes " + Arrays.toString(report.unreachable())
                         : "cannot be reached by some nodes";
-            case STORAGE -> "reports that " + report.trouble();
+            case STORAGE ->
+                lacksNodesToWrite()
+                        ? "waits for other nodes, since every write is stored on " + copies()
+                        : "reports that " + report.trouble();
             case CPU -> "is far slower than the other nodes";
         };
+    }
+
+    private boolean lacksNodesToWrite() {
+        IntStream live = roster.nodes().filter(node -> roster.live(node).isPresent());
+        return live.limit(COPIES).count() < copies();
+    }
+
+    private int copies() {
+        return Math.min(COPIES, roster.lineup().count());
     }
 
     private Optional<String> problemOf(Report report) {
@@ -149,7 +164,7 @@ record Diagnosis(
         if (failure != null) {
             return "The job has failed, and will be tried again. " + failure.message();
         }
-        if (control.plan().epoch() == 0 || !roster.hearsMajorityOfVoters()) {
+        if (control.plan().epoch() == 0 || !roster.hearsMajorityOfVoters() || lacksNodesToWrite()) {
             return "Waiting for nodes "
                     + roster.nodes()
                             .filter(node -> roster.live(node).isEmpty())

@@ -48,6 +48,8 @@ class TroubledConsoleIT {
     private static void countsTheNodesThatRun(Browser browser, RunningCluster cluster) throws IOException {
         cluster.process(2).destroyForcibly();
         browser.await(".figures dd", "2 of 3");
+        browser.await("#notice", "Waiting for nodes [2]");
+        assertThat(browser.texts("main").getFirst()).doesNotContain("bookie", "ledger");
         browser.screenshot("node-down");
     }
 
