@@ -50,6 +50,7 @@ final class Budget {
     private final Timeout sinceWarning;
     private final Timeout sinceRefusal;
     private final Map<Resource, Forecast> forecasts = new EnumMap<>(Resource.class);
+    private final Map<Resource, Room> roomsWithAllUp = new EnumMap<>(Resource.class);
     private final Map<Integer, Allowance> allowances = new HashMap<>();
     private Version reached = Version.EMPTY;
     private @Nullable Room overload;
@@ -94,9 +95,12 @@ final class Budget {
                 .map(room -> new Forecast(room, 0))
                 .or(() -> MemoryForecast.of(layout, live, pendingBytes))
                 .ifPresent(memory -> forecasts.put(Resource.MEMORY, memory));
-        Forecast disk =
-                DiskForecast.of(layout, live, live.size() == roster.lineup().count(), pendingBytes);
+        boolean allUp = live.size() == roster.lineup().count();
+        Forecast disk = DiskForecast.of(layout, live, allUp, pendingBytes);
         forecasts.put(Resource.DISK, disk);
+        if (allUp) {
+            rooms().forEach(room -> roomsWithAllUp.put(room.resource(), room));
+        }
         Forecast tightest =
                 forecasts.values().stream().reduce(Forecast::orTighter).orElseThrow();
         starved.runWhile(
@@ -137,7 +141,14 @@ final class Budget {
     }
 
     ClusterStatus.Reserves reserves(int partitionsWithoutStandby) {
-        return new ClusterStatus.Reserves(rooms(), shortage, partitionsWithoutStandby);
+        return new ClusterStatus.Reserves(
+                rooms().stream().map(this::toShow).toList(), shortage, partitionsWithoutStandby);
+    }
+
+    /** While a node is down, the forecast no longer allows for losing one, and so falls. That must not end a warning. */
+    private Room toShow(Room room) {
+        Room before = roomsWithAllUp.getOrDefault(room.resource(), room);
+        return before.deservesWarning() && before.share() > room.share() && !room.equals(shortage) ? before : room;
     }
 
     private List<Room> rooms() {

@@ -111,6 +111,27 @@ class BudgetTest {
     }
 
     @Test
+    void aWarningStaysWhileANodeIsDown() {
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            // Well past the mark, since the share also counts input that has yet to run.
+            while (status().reserves().rooms().getFirst().share() < 0.85) {
+                requireTimeLeft();
+                writeWindow();
+            }
+            s.world.sleep(SETTLE_MILLIS);
+            double before = status().reserves().rooms().getFirst().share();
+
+            s.cluster.crash((status().coordinator() + 1) % s.nodes);
+            s.await("take the partitions over", () -> hasPlacedAll(status()));
+            s.world.sleep(SETTLE_MILLIS);
+
+            assertThat(before).isGreaterThanOrEqualTo(0.75);
+            assertThat(status().reserves().rooms().getFirst().share()).isGreaterThanOrEqualTo(before);
+        });
+    }
+
+    @Test
     void aClusterThatIsNearlyFullTakesWritesWhileANodeIsDown() {
         s.run(() -> {
             restartWithPages(s.cluster.nodes(), PAGE_BYTES);
