@@ -21,8 +21,12 @@ machine, from the change of address:
 | chain of 30,000, one node | 0.40 s | 2.5 s |
 
 So the view does not wait for the picture. The chain showed the method's limit: every path was over 10,000 links, and the
-picture was one dot. It now says so. What is still missing is an account's own neighbours inside a giant, which would need a
-new read.
+picture was one dot. Saying so was not enough: on a ring of 1.6 million, the 24 searches took 40 s before the page said it.
+
+Tracing now ends after 3 s or at the first path that is too long. The history already holds each arrival's joining link, so those
+are drawn, with a dotted line for the path. Returning the first links of a long path would show more of the account's surroundings, but
+needs another search in the job. On a shuffled chain of 1.6 million, one node, Firefox showed the view after 0.5 to 0.6 s and 48 accounts
+after 1.7 to 2.8 s, in three runs. What is still missing is an account's own neighbours inside a giant, which would need a new read.
 
 ## What the screenshots showed
 
@@ -81,3 +85,29 @@ time at which it was last known to be current, and each cause of standing still 
 
 A screenshot caught one more: "No watched ring grew in windows 3320 to 5209" stood beside a ring that had grown in 5209, just
 before it was watched. The sentence now says "while it was watched".
+
+## Current is not the same as fresh
+
+"Live" meant that the page had the latest window. It stayed, with that window's lag of 85 ms, while no window came for 48 s. The page
+now works out when the next window was due, and counts the age of its data. It takes the time from the node's status, because a
+browser's clock can be minutes off. On the manual clock nothing is due, so it counts from when it saw a closed window waiting.
+
+Health was one word, so "Degraded" hid "Nearly full". I thought that showing both would settle it, and a test with a made-up status
+passed. Then I filled five real nodes to 75% and killed one, and the warning went away in the status itself. The forecast allows for
+losing a node with the largest partitions, and the real loss was milder: 81% became 78% in the simulation. Allowing for a second loss
+would raise a warning at every failure. So the coordinator shows the figure that it had with all nodes up, for as long as that is the
+worse one. A new coordinator does not know it.
+
+## Removed accounts
+
+A watchlist's events are worked out from the list as it is, so removing an account erased its past. Storing the events would have
+mended that at the price of a second log. The list now remembers in which windows a removed account was on it. Those entries share the
+one stored value with the lists, so they are bounded, and are dropped if a change would not fit otherwise.
+
+## Focus and Firefox
+
+A disabled button loses the keyboard's focus, and so does an input that is rendered again. Buttons now use `aria-disabled`, and a new
+form takes over the old one's focus and text. So a focused, empty field need no longer pause a live view.
+
+The console needed no change for Firefox. The tests did: its driver keeps the control key down until the end of a call, so the first run
+typed nothing.
