@@ -89,6 +89,19 @@ The new rules added 141 lines, and the package ended 14 lines shorter than it be
 list of eleven that were tried in turn, and the rest came from plumbing. On four shared cores, with 3 to 6 million rows, the command's
 CPU time stayed within the spread of its runs.
 
+## A second reading
+
+Fifty new files of the same kinds found three more ways to be wrong.
+
+- **Forgiving every time went too far.** An unreadable time had also been the only sign of a row of types (`string,string,timestamp`) or of a
+  footer (`Generated by,Looker,on Monday`), and both became links with exit status 0. A time is now forgiven only if the row's ids have digits
+  where the others do. Refusing every such row again would have brought back the fault that the forgiveness mended.
+- **Unusual names were looked for only in the first row,** so anything above `u,v` made it a link. The second row now counts too, but only with
+  names for accounts that stand out in both columns. Single letters in general would have stopped `ann,bob`, `x,y`, `7,8`.
+- **A list of vertices** was missed after a `%` comment, after a tab, and under a plain `nodes` line.
+
+What stays undecidable: pandas' header `0,1`, and a footer of two cells under rows of two cells, such as `3 rows`.
+
 ## Gzip
 
 `GZIPInputStream` takes any error in a later member's header for the end of the file. Commons Compress throws instead, also for

@@ -177,7 +177,10 @@ final class Columns {
                 && candidates.size() > 2
                 && (names.isEmpty() ? holdAccounts(candidates.get(0), candidates.get(1)) : startsWithPair(candidates));
         if (!missing.isEmpty() && candidates.size() != missing.size() && !firstTwo) {
-            throw failure("cannot tell which two columns hold the accounts. Name them with --src and --dst");
+            throw failure(
+                    available < 2
+                            ? "it has 1 column, and a link needs 2. See --separator"
+                            : "cannot tell which two columns hold the accounts. Name them with --src and --dst");
         }
         for (int i = 0; i < missing.size(); i++) {
             chosen.put(missing.get(i), candidates.get(i));

@@ -44,6 +44,9 @@ record Header(FileOptions options, List<String> required) {
             return NONE;
         }
         int named = firstNamed(sample);
+        if (named == NONE && options.header == null && required.isEmpty()) {
+            named = lowerHeader(sample);
+        }
         if (named == NONE) {
             // Without the required names a file is refused, so there is nothing to guess.
             return options.header != null || (required.isEmpty() && startsWithHeader(sample)) ? 0 : NONE;
@@ -56,6 +59,38 @@ record Header(FileOptions options, List<String> required) {
             }
         }
         return named;
+    }
+
+    /** Returns the second row if its names, unusual as they are, stand out from all below it, or else {@link #NONE}. */
+    private static int lowerHeader(Sample sample) {
+        Sample rest = sample.below(sample.rows().getFirst());
+        if (rest.rows().isEmpty() || sample.rows().getFirst().startsWithNumbers()) {
+            return NONE;
+        }
+        Line second = rest.rows().getFirst();
+        Sample below = rest.below(second);
+        boolean namesAccounts = Role.accountColumnsIn(second.cells()).size() >= 2
+                || (isPair(second) && second.cell(0).length() > 3);
+        boolean standsOut = Stream.of(0, 1).allMatch(end -> standsOut(second.cell(end), below.values(end)));
+        return namesAccounts && standsOut && !isValue(second.cell(0))
+                ? sample.rows().indexOf(second)
+                : NONE;
+    }
+
+    /** Stops at a second row of names, such as types or descriptions, which is the only text above many numbers. */
+    void refuseSecondIn(Sample body) {
+        if (options.header != null || !required.isEmpty() || body.rows().size() <= CONVINCING_ROWS) {
+            return;
+        }
+        Line first = body.rows().getFirst();
+        Sample below = body.below(first);
+        if (first.width() >= 2
+                && first.cells().stream().noneMatch(cell -> isValue(cell) || DoubtfulIds.isPlaceholder(cell))
+                && !below.rows().isEmpty()
+                && below.rows().stream().allMatch(Line::startsWithNumbers)) {
+            throw new CommandFailure("%s could be more of a header, or a link. Add --skip-lines %d, or else --header"
+                    .formatted(first.describe(), first.number()));
+        }
     }
 
     /** Returns the first row near the top that {@link #isNamed}, or {@link #NONE}. */

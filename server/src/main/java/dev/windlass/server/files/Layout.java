@@ -22,9 +22,11 @@ record Layout(
         long headerLine,
         Sample body,
         FileOptions options) {
-    /** How Pajek, VNA, GDF, GML, DOT, DL and XML files start. */
-    private static final String GRAPH_FILE =
-            "(?i)(\\*(vertices|network|node) |nodedef>|creator \"|dl n ?=|<\\?xml).*|(strict |di)*graph( .*)? ?[\\[{]";
+    private static final int TOP_LINES = 100;
+
+    /** How Pajek, VNA, GDF, GML, DOT, DL and XML files start, and those with a section of vertices. */
+    private static final String GRAPH_FILE = "(?i)(\\*(vertices|network|node)\\s|nodedef>|creator \"|dl n ?=|<\\?xml).*"
+            + "|(strict |di)*graph( .*)? ?[\\[{]|\\[?(nodes|vertices)[\\]:]?";
 
     private Layout(
             @Nullable Separator separator, List<String> names, long headerLine, Sample body, FileOptions options) {
@@ -33,12 +35,13 @@ record Layout(
 
     static Layout detect(Lines start, Header finder) {
         FileOptions options = finder.options();
-        String first = start.text()
+        List<String> top = start.text()
                 .lines()
                 .map(String::strip)
                 .filter(line -> !line.isEmpty() && !JsonRows.isComment(line))
-                .findFirst()
-                .orElse("");
+                .limit(TOP_LINES)
+                .toList();
+        String first = top.isEmpty() ? "" : top.getFirst();
         // An id may start with a brace too, as Windows writes a GUID.
         if (options.separator == null && first.matches("\\{\\s*[\"'}].*")) {
             return json(start, options);
@@ -55,7 +58,9 @@ record Layout(
             throw new CommandFailure("it is a Matrix Market file, whose first row is a size. Add --skip-lines "
                     + (start.firstLine() + comments) + ", and --src-prefix if rows and columns are two kinds of id");
         }
-        if (options.separator == null && first.matches(GRAPH_FILE)) {
+        String belowComments =
+                top.stream().filter(line -> !line.startsWith("%")).findFirst().orElse("");
+        if (options.separator == null && belowComments.matches(GRAPH_FILE)) {
             throw new CommandFailure("it is a graph file, which lists vertices as well as links. Convert it, or add"
                     + " --skip-lines N if the links are rows below line N");
         }
@@ -101,6 +106,7 @@ record Layout(
                             .formatted(header.describe(), header.width(), body.usualWidth())
                     + " Add --skip-lines %d, and give --src and --dst as numbers".formatted(header.number()));
         }
+        finder.refuseSecondIn(body);
         return new Layout(separator, header.cells(), header.number(), body, options);
     }
 

@@ -9,6 +9,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads the times of one column, as numbers or as dates. */
 final class TimeColumn {
@@ -25,6 +26,9 @@ final class TimeColumn {
     private final boolean numbersAreDates;
     private final boolean unitIsKnown;
 
+    /** The columns of accounts whose ids mostly have digits. */
+    private final List<Integer> numberedIds;
+
     /** A smaller number gives the same result in every unit, so it needs none. */
     private final double harmlessBelow;
 
@@ -35,6 +39,9 @@ final class TimeColumn {
         column = columns.of(Role.TIME);
         timeOfDay = columns.of(Role.TIME_OF_DAY);
         important = timing != Timing.UNIMPORTANT;
+        numberedIds = Stream.of(columns.of(Role.SRC), columns.of(Role.DST))
+                .filter(id -> layout.body().mostly(id, TimeColumn::hasDigit))
+                .toList();
         List<String> values = layout.body().values(column);
         mayBeEmpty = values.isEmpty() && timing != Timing.REQUIRED;
         Optional<TimeScale> stated =
@@ -76,12 +83,16 @@ final class TimeColumn {
             }
             return millis;
         } catch (IllegalArgumentException | CommandFailure e) {
-            // A row that ends before the time's cell is a title, or was cut short.
-            if (important || row.cells() <= column) {
+            // A row that ends before the time's cell, or has a word for an id too, is a title or a footer, or was cut.
+            if (important || row.cells() <= column || numberedIds.stream().anyMatch(id -> !hasDigit(row.text(id)))) {
                 throw e;
             }
             return 0;
         }
+    }
+
+    private static boolean hasDigit(String text) {
+        return text.chars().anyMatch(Character::isDigit);
     }
 
     private long parse(Row row) {

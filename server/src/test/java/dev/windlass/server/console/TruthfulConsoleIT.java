@@ -106,12 +106,13 @@ class TruthfulConsoleIT {
     void aWatchlistShowsChangesFromLongAgo() throws IOException {
         watch("old", "old:1");
         watch("quiet", "nobody");
-        publish("old:1,old:2");
+        long window = publish("old:1,old:2");
         latestWindow += 200;
         publish("3,4");
 
         browser.open(home + "#watchlists?name=old");
         browser.await("#changes tr", "old:10 → 2+2");
+        assertThat(browser.texts("#changes td").getFirst()).isEqualTo(Long.toString(window));
         browser.screenshot("old-changes");
         browser.open(home + "#watchlists?name=quiet");
         browser.await("#changes", "No ring grew while it was watched, up to window");

@@ -105,7 +105,8 @@ class LinkFileTest {
     static Stream<Arguments> stopsWithTheCause() {
         return Stream.of(
                 argumentSet("empty", "", "empty"),
-                argumentSet("one column", "1\n2\n", "The first row is '1'"),
+                argumentSet(
+                        "one column", "1\n2\n", "1 column, and a link needs 2. See --separator. The first row is '1'"),
                 argumentSet("no src", "dst,time\n1,5\n", "--src and --dst"),
                 argumentSet("too many unknown names", "p,q,r,time\n1,2,3,4\n", "The columns are 'p', 'q', 'r', 'time'"),
                 argumentSet("two times", "src,dst,ts,date\n1,2,3,4\n", "'ts' or 'date'. Choose one with --time"),
