@@ -68,6 +68,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Node {{ $labels.node }} is not up."}
 
+      - alert: WindlassNodeSlow
+        expr: max by (node, cause) (windlass_cluster_node_slow) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Node {{ $labels.node }} gets no work, because its {{ $labels.cause }} is far slower than the other nodes'."}
+
       - alert: WindlassRecoveringOften
         expr: max(windlass_cluster_epoch) - max(windlass_cluster_epoch offset 15m) > 10
         labels: {severity: ticket}

@@ -1,6 +1,7 @@
 package dev.windlass.engine;
 
 import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.health.Bottleneck;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -52,15 +53,24 @@ public record ClusterStatus(
         }
     }
 
-    /** How one node is doing. {@code detail} says what it is busy with or what is wrong. */
-    public record NodeStatus(int id, NodeState state, int partitions, String detail) {}
+    /** How one node is doing. {@code detail} says what it is busy with or what is wrong, and {@code slow} why it is excluded as slow, if it is. */
+    public record NodeStatus(
+            int id,
+            NodeState state,
+            int partitions,
+            String detail,
+            @Nullable Bottleneck slow) {
+        public NodeStatus(int id, NodeState state, int partitions, String detail) {
+            this(id, state, partitions, detail, null);
+        }
+    }
 
     /** A node's part in the cluster. */
     public enum NodeState {
         UP,
         /** Restoring partitions or copies. */
         RECOVERING,
-        /** Alive, but given no work, because it keeps failing or cannot reach other nodes. */
+        /** Alive, but given no work, because it is slow, keeps failing or cannot reach other nodes. */
         EXCLUDED,
         /** Handing over its partitions and copies, to leave for good. */
         RETIRING,

@@ -107,32 +107,38 @@ public final class Node implements Engine {
 
     @Override
     public OptionalLong latestWindow() {
+        turnAwayIfSlow();
         long latest = fibers.enter(reads::latestWindow);
         return latest == CarriedState.NO_WINDOW ? OptionalLong.empty() : OptionalLong.of(latest);
     }
 
     @Override
     public WindowSummary summary(long window, Duration wait) {
+        turnAwayIfSlow();
         return fibers.enter(() -> reads.summary(window, wait.toMillis()));
     }
 
     @Override
     public Optional<WindowSummary> nextWithInput(long afterWindow) {
+        turnAwayIfSlow();
         return fibers.enter(() -> reads.nextWithInput(afterWindow));
     }
 
     @Override
     public PublishedWindow open(long window) {
+        turnAwayIfSlow();
         return reads.open(window);
     }
 
     @Override
     public <T> T readLatest(Function<PublishedWindow, T> read) {
+        turnAwayIfSlow();
         return reads.readLatest(read);
     }
 
     @Override
     public void readInput(long window, Consumer<Rows> consumer) {
+        turnAwayIfSlow();
         NavigableMap<Integer, Long> unread = new TreeMap<>();
         IntStream.range(0, context.settings().partitions()).forEach(partition -> unread.put(partition, 0L));
         while (!unread.isEmpty()) {
@@ -159,6 +165,10 @@ public final class Node implements Engine {
                 return statusWithoutCoordinator(String.valueOf(e.getMessage()));
             }
         });
+    }
+
+    private void turnAwayIfSlow() {
+        context.view().turnAwayIfSlow(context.id());
     }
 
     private ClusterStatus statusWithoutCoordinator(String cause) {

@@ -1,24 +1,25 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.health.Health;
 import dev.windlass.engine.health.Lack;
-import dev.windlass.engine.health.NodeHealth;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
@@ -32,43 +33,36 @@ final class Blame {
     /** With fewer, no ledger can be written. */
     private static final int MIN_NODES_WITH_ROOM = 3;
 
-    /** A node whose own job fills all its cores still gets a far larger share of one than this. */
-    private static final int SLOW_FACTOR = 10;
-
-    /** Keeps a delay of a few time slices from counting, where the peers are very fast. */
-    private static final long MIN_USUAL_MILLIS = 8;
-
-    /** A slow member without partitions is borne with for longer. It is probably a voter that is busy with a failover. */
-    private static final int IDLE_MEMBER_FACTOR = 8;
-
     /** Complaints that would cost more members than this point to congestion, and count only once they have lasted. */
     private static final int WIDESPREAD_MEMBERS = 4;
 
     private static final int WIDESPREAD_ROUNDS = 240;
 
     private final Roster roster;
+    private final Quarantine quarantine;
+    private final Loading loading;
     private final Map<Lack, Backoff> tolerances = new EnumMap<>(Lack.class);
     private final Timeout widespread;
 
-    Blame(Roster roster) {
+    Blame(Roster roster, Quarantine quarantine, Loading loading) {
         this.roster = roster;
+        this.quarantine = quarantine;
+        this.loading = loading;
         this.widespread = new Timeout(roster::round);
-        EnumSet.allOf(Lack.class).forEach(lack -> tolerances.put(lack, lack.newTolerance(roster::round)));
+        EnumSet.complementOf(EnumSet.of(Lack.SPEED))
+                .forEach(lack -> tolerances.put(lack, lack.newTolerance(roster::round)));
     }
 
-    /**
-     * Slowness matters only while windows or reads wait.
-     *
-     * @param windowsWait whether a window is being run, or is due and not published
-     */
-    void startRound(Plan plan, boolean windowsWait) {
+    /** {@code sizes} has all partitions, in order. */
+    void startRound(Plan plan, List<Footprint> sizes) {
         Map<Integer, Report> live = new HashMap<>();
         roster.nodes().forEach(node -> roster.live(node).ifPresent(report -> live.put(node, report)));
         Set<Integer> members = plan.members().stream()
                 .filter(roster::isLive)
                 .map(Plan.Member::node)
                 .collect(Collectors.toSet());
-        Set<Integer> owners = Arrays.stream(plan.owners()).boxed().collect(Collectors.toSet());
+        Set<Integer> excused =
+                loading.review(eachOf(live, (node, report) -> Loading.partitionsOf(node, report, plan)), sizes);
         Map<Lack, Set<Integer>> blamed = new EnumMap<>(Lack.class);
         for (Lack lack : Lack.values()) {
             blamed.put(
@@ -77,40 +71,49 @@ final class Blame {
                         case DISK -> fullDisks(live);
                         case PEER -> endsOfBrokenLinks(live, members);
                         case STORAGE -> soleStuckMember(live, members);
-                        case CPU -> slowNodes(live);
+                        case SPEED -> quarantine.startRound(eachOf(live, (_, report) -> report.timings()), excused);
                     });
         }
-        live.forEach((node, report) -> {
+        for (int node : live.keySet()) {
             Set<Lack> lacks = EnumSet.allOf(Lack.class);
             lacks.removeIf(lack -> !blamed.getOrDefault(lack, Set.of()).contains(node));
-            roster.health(node)
-                    .judgeLacks(
-                            lacks,
-                            lack -> lack != Lack.CPU || windowsWait || report.readsWait(),
-                            lack -> tolerance(lack, owners.contains(node)));
-        });
+            roster.health(node).judgeLacks(lacks, lack -> tolerance(lack, node));
+        }
     }
 
-    /** Notes the nodes that one plan has dropped. */
-    void noteDropped(Collection<NodeHealth> dropped) {
+    /** Notes the members that one plan has dropped. */
+    void noteDropped(List<Plan.Member> dropped) {
         tolerances.forEach((lack, tolerance) -> {
             if (dropped.stream()
+                    .map(member -> roster.health(member.node()))
                     .anyMatch(health ->
                             health.state() == Health.UNFIT && health.lacks().contains(lack))) {
                 tolerance.fail();
             }
         });
+        for (Plan.Member member : dropped) {
+            roster.health(member.node()).noteDropped();
+            quarantine.noteDropped(member);
+        }
     }
 
-    private long tolerance(Lack lack, boolean ownsPartitions) {
-        long rounds = Objects.requireNonNull(tolerances.get(lack)).next();
+    private long tolerance(Lack lack, int node) {
         return switch (lack) {
-            case DISK -> rounds;
+            case DISK -> earnedRounds(lack);
             // A ping is late for the same reasons as an answer to the coordinator, and has had only the shortest time.
-            case PEER -> rounds + roster.patience().rounds() - Patience.STEADY_ROUNDS;
-            case STORAGE -> rounds * roster.patience().factor();
-            case CPU -> rounds * (ownsPartitions ? 1 : IDLE_MEMBER_FACTOR);
+            case PEER -> earnedRounds(lack) + roster.patience().rounds() - Patience.STEADY_ROUNDS;
+            case STORAGE -> earnedRounds(lack) * roster.patience().factor();
+            case SPEED -> quarantine.isSlow(node) ? 0 : Long.MAX_VALUE;
         };
+    }
+
+    private long earnedRounds(Lack lack) {
+        return Objects.requireNonNull(tolerances.get(lack)).next();
+    }
+
+    private static <T> Map<Integer, T> eachOf(Map<Integer, Report> live, BiFunction<Integer, Report, T> view) {
+        return live.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> view.apply(entry.getKey(), entry.getValue())));
     }
 
     private static Set<Integer> fullDisks(Map<Integer, Report> live) {
@@ -134,25 +137,7 @@ final class Blame {
     }
 
     /**
-     * A node is judged by its time for a standard piece of work, and never by its time for the job. So neither a heavy
-     * partition nor a load on all nodes makes one slow, and one that is out can show that it has recovered.
-     */
-    private Set<Integer> slowNodes(Map<Integer, Report> live) {
-        long[] sorted = live.values().stream()
-                .mapToLong(Report::standardWorkMillis)
-                .sorted()
-                .toArray();
-        // The upper median, so that fewer than half of the nodes can be slow.
-        long usualMillis = Math.max(MIN_USUAL_MILLIS, sorted.length == 0 ? 0 : sorted[sorted.length / 2]);
-        return matching(live, (node, report) -> {
-            // A slow node must get well below the limit again, or one near it would come and go.
-            boolean wasSlow = roster.health(node).lacks().contains(Lack.CPU);
-            return report.standardWorkMillis() > usualMillis * (wasSlow ? SLOW_FACTOR / 2 : SLOW_FACTOR);
-        });
-    }
-
-    /**
-     * Picks nodes until none of the rest complains of another: newcomers before members, and then those in most complaints.
+     * Picks nodes until none of the rest complains of another: newcomers before members, then those that look slow, and then those in most complaints.
      * A node that the coordinator does not hear either is left to the time-out for silence.
      */
     private Set<Integer> endsOfBrokenLinks(Map<Integer, Report> live, Set<Integer> members) {
@@ -164,6 +149,9 @@ final class Blame {
                             counts.entrySet(),
                             Comparator.<Map.Entry<Integer, Integer>, Boolean>comparing(
                                             entry -> !members.contains(entry.getKey()))
+                                    .thenComparing(entry -> roster.health(entry.getKey())
+                                            .lacks()
+                                            .contains(Lack.SPEED))
                                     .thenComparing(Map.Entry::getValue)
                                     .thenComparing(Map.Entry::getKey))
                     .getKey();

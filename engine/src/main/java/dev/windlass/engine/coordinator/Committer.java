@@ -8,11 +8,13 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.WindowCount;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the sealed windows to run next, and turns the members' results into commits. One exists for each epoch. */
@@ -40,6 +42,29 @@ final class Committer {
     @Nullable
     Batch batch() {
         return batch;
+    }
+
+    /**
+     * Takes over an earlier coordinator's batches in this epoch, and tells whether that is possible. It is not if the owners
+     * have gone on from a pass whose results were never stored.
+     *
+     * @param reports made in this term, so that no owner will still take a batch from the earlier coordinator
+     */
+    boolean resume(Control control, List<Report> reports) {
+        Batch last = reports.stream()
+                .flatMap(report -> Stream.ofNullable(report.loop().directed()))
+                .max(Comparator.comparingLong(Batch::number))
+                .orElse(null);
+        if (last == null) {
+            return true;
+        }
+        boolean recorded = last.isRecordedIn(control.progress());
+        if (!recorded && last.pass() != control.passes().count()) {
+            return false;
+        }
+        batches = last.number();
+        batch = recorded ? null : last;
+        return true;
     }
 
     /**

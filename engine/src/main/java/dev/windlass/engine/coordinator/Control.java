@@ -109,18 +109,9 @@ record Control(
 
     Control withPlan(Plan next) {
         Passes kept = next.base().passesOver(published() + 1) == passes().count() ? passes() : Passes.NONE;
+        Underway left = next.epoch() == plan.epoch() ? underway : new Underway(kept, next.resume());
         return new Control(
-                term,
-                coordinator,
-                aliveAt,
-                delays,
-                next,
-                watermark,
-                history,
-                lastWithInput,
-                new Underway(kept, next.resume()),
-                holds,
-                origin);
+                term, coordinator, aliveAt, delays, next, watermark, history, lastWithInput, left, holds, origin);
     }
 
     Control withWatermark(Watermark next) {

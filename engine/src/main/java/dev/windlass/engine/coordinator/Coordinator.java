@@ -47,6 +47,8 @@ final class Coordinator {
     private final Fibers fibers;
     private final Cell<Control> cell;
     private final Roster roster;
+    private final Scope rounds;
+    private final Quarantine quarantine;
     private final Tenure tenure;
     private final Herald herald;
     private final Blame blame;
@@ -95,37 +97,43 @@ final class Coordinator {
         this.cell = cell;
         this.wroteAt = succession.claimedAt();
         this.succession = succession;
-        this.roster = new Roster(fibers::now, node.lineup(), succession.predecessor(), succession.starvation());
-        this.tenure = new Tenure(roster, node.id());
+        // A predecessor that has made way because it is slow has not been silent, and gets as long to answer as any
+        // node.
+        int silentNode = node.view().isSlow(succession.predecessor()) ? -1 : succession.predecessor();
+        this.roster = new Roster(fibers::now, node.lineup(), silentNode, succession.starvation());
+        this.rounds = fibers.newScope();
+        this.quarantine = new Quarantine(
+                roster,
+                node.id(),
+                () -> fibers.now() / Herald.roundMillis(node.lineup()),
+                new Trials(node, rounds),
+                node.view().slowNodes());
+        this.tenure = new Tenure(roster);
         this.committer = new Committer(node, roster);
         this.budget = new Budget(node, roster);
-        this.placement = new Placement(node, roster, budget);
+        this.placement = new Placement(node, roster, quarantine, budget);
         this.herald = new Herald(
                 node,
                 roster,
+                quarantine,
                 placement,
                 budget,
                 cell::value,
                 () -> Optional.ofNullable(committer.batch()),
                 () -> wroteAt);
-        this.blame = new Blame(roster);
-        this.planner = new Planner(node, roster, new Membership(roster, blame), placement, budget);
+        this.blame = new Blame(roster, quarantine, new Loading(fibers::now));
+        this.planner = new Planner(node, roster, new Membership(roster, blame, placement), placement, budget);
         this.pages = new HistoryPages(fibers, node.platform().metadata());
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
     }
 
-    /** Returns why this node has resigned, or throws {@link EngineException} when it has been deposed. */
-    String run() {
-        Scope rounds = fibers.newScope();
+    /** Returns once this node hears too few voters to go on, or throws {@link EngineException} when it has been deposed. */
+    void run() {
         rounds.spawn(this::keepRounds);
         rounds.spawn(budget.footprints()::keepStored);
         try {
-            while (true) {
-                Optional<String> reason = tenure.reasonToResign(cell.value().plan(), planner.hasPlanned());
-                if (reason.isPresent()) {
-                    return reason.get();
-                }
+            while (!tenure.isCutOff()) {
                 hasNews = false;
                 decide();
                 decisions++;
@@ -252,22 +260,12 @@ final class Coordinator {
                 () -> roster.all(cell.value().plan(), report -> report.echo() >= sequence), 2 * herald.roundMillis());
     }
 
-    /** A window that waits for a failed attempt to be retried is not held up by any node, but the retry may be. */
-    private boolean windowsWait() {
-        Control control = cell.value();
-        long dueBelow = control.watermark().clock() == ClockMode.MANUAL
-                ? control.watermark().firstOpen()
-                : WindowCloser.dueBelow(control, node.settings(), clusterTime());
-        return !planner.isCancelled()
-                && !planner.awaitsRetry()
-                && (committer.batch() != null || control.published() + 1 < dueBelow);
-    }
-
     private Diagnosis diagnose(long leastEcho) {
         roster.follow(node.lineup());
         return new Diagnosis(
                 cell.value(),
                 roster,
+                quarantine,
                 node.settings(),
                 committer.batch(),
                 planner.failure(),
@@ -290,9 +288,9 @@ final class Coordinator {
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
         }
-        Optional<Plan> plan = planner.replan(next, isLull(next));
+        Optional<Plan> plan = planner.replan(next, committer, isLull(next));
         if (plan.isPresent()) {
-            committer = new Committer(node, roster);
+            committer = plan.get().epoch() == next.plan().epoch() ? committer : new Committer(node, roster);
             next = next.withPlan(plan.get());
         } else if (planner.hasPlanned()
                 && !planner.isCancelled()
@@ -352,7 +350,7 @@ final class Coordinator {
     }
 
     private void noteWritten(Control before, Control after) {
-        if (after.plan().epoch() > before.plan().epoch()) {
+        if (!after.plan().equals(before.plan())) {
             planner.noteReplanned(before, after);
         }
         if (after.published() > before.published()) {
@@ -404,7 +402,7 @@ final class Coordinator {
             if (start - wroteAt < SILENT_AFTER_MILLIS) {
                 roster.follow(node.lineup());
                 roster.startRound();
-                blame.startRound(cell.value().plan(), windowsWait());
+                blame.startRound(cell.value().plan(), budget.footprints().all());
                 tenure.startRound(holdsLease());
                 roster.nodes()
                         .filter(other -> !roster.isDown(other) && roster.silentRounds(other) >= Patience.LATE_ROUNDS)

@@ -7,6 +7,7 @@ import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.SlowNode;
 import dev.windlass.engine.state.CarriedState;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 record Diagnosis(
         Control control,
         Roster roster,
+        Quarantine quarantine,
         EngineSettings settings,
         @Nullable Batch batch,
         Report.@Nullable Failure failure,
@@ -75,6 +77,15 @@ record Diagnosis(
             return new ClusterStatus.NodeStatus(
                     node, ClusterStatus.NodeState.DOWN, partitions, "does not answer the coordinator");
         }
+        SlowNode slow = quarantine.find(node).orElse(null);
+        if (slow != null) {
+            return new ClusterStatus.NodeStatus(
+                    node,
+                    ClusterStatus.NodeState.EXCLUDED,
+                    partitions,
+                    slow.bottleneck().inWords(),
+                    slow.bottleneck());
+        }
         if (roster.lineup().retiring().contains(node)) {
             return new ClusterStatus.NodeStatus(
                     node, ClusterStatus.NodeState.RETIRING, partitions, "is handing over its partitions and copies");
@@ -111,7 +122,7 @@ record Diagnosis(
                 lacksNodesToWrite()
                         ? "waits for other nodes, since every write is stored on " + copies()
                         : "reports that " + report.trouble();
-            case CPU -> "is far slower than the other nodes";
+            case SPEED -> "has yet to show that it is as fast as the other nodes";
         };
     }
 
@@ -172,7 +183,14 @@ record Diagnosis(
                             .limit(20)
                             .toList() + " to start";
         }
-        return firstMember(this::problemOf)
+        // Whoever waits for a slow member looks busy, so that one comes first.
+        Optional<String> slowMember = control.plan().members().stream()
+                .flatMap(member -> quarantine.suspect(member.node()).stream())
+                .map(SlowNode::inWords)
+                .filter(_ -> batch != null || next < control.watermark().firstOpen())
+                .findFirst();
+        return slowMember
+                .or(() -> firstMember(this::problemOf))
                 .or(() -> batch == null
                         ? Optional.empty()
                         : firstMember(report -> busyWith(report, false))

@@ -79,7 +79,8 @@ public final class Election {
             Vacancies.Vacancy vacancy = vacancies.await();
             try {
                 coordinator = claim(vacancy);
-                LOG.warn("Node {} resigns as coordinator: {}", node.id(), coordinator.run());
+                coordinator.run();
+                LOG.warn("Node {} resigns as coordinator: it does not hear a majority of the voters", node.id());
             } catch (EngineException e) {
                 LOG.debug("Node {} is not the coordinator: {}", node.id(), e.getMessage());
             }

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
@@ -22,6 +23,7 @@ final class Herald {
 
     private final NodeContext node;
     private final Roster roster;
+    private final Quarantine quarantine;
     private final Placement placement;
     private final Budget budget;
     private final Supplier<Control> control;
@@ -34,6 +36,7 @@ final class Herald {
     Herald(
             NodeContext node,
             Roster roster,
+            Quarantine quarantine,
             Placement placement,
             Budget budget,
             Supplier<Control> control,
@@ -41,6 +44,7 @@ final class Herald {
             LongSupplier wroteAt) {
         this.node = node;
         this.roster = roster;
+        this.quarantine = quarantine;
         this.placement = placement;
         this.budget = budget;
         this.control = control;
@@ -52,7 +56,11 @@ final class Herald {
 
     /** Returns the length of a round, which holds the coordinator to about 2,000 reports a second. */
     long roundMillis() {
-        return Math.max(MIN_ROUND_MILLIS, node.lineup().count() / 2);
+        return roundMillis(node.lineup());
+    }
+
+    static long roundMillis(Lineup lineup) {
+        return Math.max(MIN_ROUND_MILLIS, lineup.count() / 2);
     }
 
     /** Returns the cluster's time, carried forward from when a majority of the voters was last heard. */
@@ -126,6 +134,8 @@ final class Herald {
                 decided.progress(),
                 decided.history().latest().orElse(null),
                 roster.nodes().filter(roster::isDown).toArray(),
+                quarantine.slowNodes(),
+                quarantine.untestedNodes(),
                 null,
                 batch.get().orElse(null),
                 null,

@@ -1,8 +1,6 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.health.Health;
-import dev.windlass.engine.health.NodeHealth;
-import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Plan;
 import java.util.HashSet;
 import java.util.List;
@@ -11,33 +9,26 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Decides from their {@link Health} which nodes should work. A failed member goes at once, and others wait for a lull. */
+/** Decides from their {@link Health} which nodes should work. A failed member goes at once. */
 final class Membership {
     /** After a start of the whole cluster, how long to wait for further nodes before loading those that are there. */
     private static final int START_ROUNDS = 20;
 
-    /** Nodes that start within this long of each other join in one plan, and not in one each. */
+    /** Nodes that start within this long of each other join together, so that one plan hands them all their partitions. */
     private static final int GATHER_ROUNDS = 4;
-
-    /** A new plan holds up windows, so a returned node waits for a lull, but no longer than this. */
-    private static final int MAX_LULL_WAIT_ROUNDS = 120;
 
     private final Roster roster;
     private final Blame blame;
-    private final Timeout joinersWaiting;
+    private final Placement placement;
 
-    Membership(Roster roster, Blame blame) {
+    Membership(Roster roster, Blame blame, Placement placement) {
+        this.placement = placement;
         this.roster = roster;
         this.blame = blame;
-        this.joinersWaiting = new Timeout(roster::round);
     }
 
-    /**
-     * Returns the members that a plan should have now, or nothing if it is too early to tell.
-     *
-     * @param lull whether this is a good moment to move partitions
-     */
-    Optional<List<Plan.Member>> choose(Plan plan, boolean lull) {
+    /** Returns the members that a plan should have now, or nothing if it is too early to tell. */
+    Optional<List<Plan.Member>> choose(Plan plan) {
         boolean undecided = plan.members().stream()
                 .anyMatch(member ->
                         !roster.isDown(member.node()) && !state(member).answers());
@@ -60,15 +51,13 @@ final class Membership {
         List<Plan.Member> able = preferring(
                 live,
                 member -> current.contains(member)
-                        ? state(member).keepsWork()
+                        ? state(member).keepsWork() || placement.isSlowButNeeded(member, plan)
                         : state(member).getsWork());
         List<Plan.Member> survivors = able.stream().filter(current::contains).toList();
         List<Plan.Member> wanted = withoutRetiring(able, plan);
-        joinersWaiting.runWhile(!wanted.equals(survivors));
         boolean failing = survivors.size() < current.size();
         boolean moreMayCome = able.size() < nodes && roster.roundsWithoutNewcomer() < GATHER_ROUNDS;
-        boolean admit = 2 * survivors.size() < wanted.size()
-                || (!failing && ((lull && !moreMayCome) || joinersWaiting.hasReached(MAX_LULL_WAIT_ROUNDS)));
+        boolean admit = 2 * survivors.size() < wanted.size() || !(failing || moreMayCome);
         return Optional.of(admit ? wanted : survivors);
     }
 
@@ -83,19 +72,16 @@ final class Membership {
     /** Notes that one plan has replaced another. */
     void noteReplanned(Plan old, Plan next) {
         Set<Integer> staying = next.members().stream().map(Plan.Member::node).collect(Collectors.toSet());
-        List<NodeHealth> dropped = old.members().stream()
+        blame.noteDropped(old.members().stream()
                 .filter(member -> !staying.contains(member.node()))
-                .map(member -> roster.health(member.node()))
-                .toList();
-        blame.noteDropped(dropped);
-        dropped.forEach(NodeHealth::noteDropped);
+                .toList());
     }
 
     private Health state(Plan.Member member) {
         return roster.health(member.node()).state();
     }
 
-    /** A retiring member stays until it has handed its partitions over. Then, like a joiner, it waits for a lull. */
+    /** A retiring member stays until it has handed its partitions over. */
     private List<Plan.Member> withoutRetiring(List<Plan.Member> nodes, Plan plan) {
         return preferring(
                 nodes, member -> !roster.lineup().retiring().contains(member.node()) || plan.hasPartitionsOn(member));

@@ -2,7 +2,9 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Loads;
+import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the next plan while the present one runs: it keeps standbys in place, and warms the takers of handovers. */
@@ -27,6 +30,7 @@ final class Placement {
 
     private final NodeContext node;
     private final Roster roster;
+    private final Quarantine quarantine;
     private final Budget budget;
     private final Standbys standbys;
     private final Timeout sinceReview;
@@ -37,7 +41,8 @@ final class Placement {
     private boolean allReady;
     private int unprotected;
 
-    Placement(NodeContext node, Roster roster, Budget budget) {
+    Placement(NodeContext node, Roster roster, Quarantine quarantine, Budget budget) {
+        this.quarantine = quarantine;
         this.budget = budget;
         this.node = node;
         this.roster = roster;
@@ -51,9 +56,29 @@ final class Placement {
     Assignment assignment(Plan plan, List<Plan.Member> members) {
         Set<Integer> leaving = new HashSet<>(roster.lineup().retiring());
         roster.nodes()
-                .filter(other -> roster.live(other).filter(Report::leaving).isPresent())
+                .filter(other -> roster.live(other).filter(Report::leaving).isPresent() || quarantine.isSlow(other))
                 .forEach(leaving::add);
         return new Assignment(plan, members, leaving, Copies.reportedTo(roster), budget.loads());
+    }
+
+    /**
+     * Tells whether a member is slow, and yet quicker than a failover: it serves a partition that any other node would have to
+     * replay from its journal. Such partitions are handed over first.
+     */
+    boolean isSlowButNeeded(Plan.Member member, Plan plan) {
+        if (!quarantine.isSlow(member.node())
+                || !roster.health(member.node()).overdue().equals(Set.of(Lack.SPEED))
+                || roster.live(member.node())
+                        .filter(report -> report.loop().ready())
+                        .isEmpty()) {
+            return false;
+        }
+        Copies copies = Copies.reportedTo(roster);
+        return IntStream.range(0, plan.owners().length)
+                .filter(partition -> plan.owners()[partition] == member.node())
+                .anyMatch(partition -> copies.holdersOf(partition).stream()
+                        .noneMatch(holder ->
+                                !quarantine.isSlow(holder) && copies.has(holder, partition, Copy.Warmth.ON_DISK)));
     }
 
     /** Brings the duties up to date with the stored plan and the latest reports. */

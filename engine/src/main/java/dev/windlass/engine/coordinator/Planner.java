@@ -9,6 +9,7 @@ import dev.windlass.engine.protocol.Report;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,7 +47,7 @@ final class Planner {
         this.retries = new Backoff(node.fibers()::now, FIRST_RETRY_MILLIS, MAX_RETRY_MILLIS, Backoff.NEVER_FORGETS);
     }
 
-    /** Tells whether the stored plan is this coordinator's own. */
+    /** Tells whether this coordinator has made the stored plan, or has taken it over. */
     boolean hasPlanned() {
         return hasPlanned;
     }
@@ -79,13 +80,16 @@ final class Planner {
     }
 
     /**
-     * Returns the next plan, if one is due. A new coordinator always makes one, because it does not know which batch its
-     * predecessor began.
+     * Returns the next plan, if one is due, or the same one with other members if none of those owns a partition.
      *
      * @param lull whether this is a good moment to move partitions
      */
-    Optional<Plan> replan(Control control, boolean lull) {
+    Optional<Plan> replan(Control control, Committer committer, boolean lull) {
         Plan plan = control.plan();
+        Optional<List<Plan.Member>> chosen = membership.choose(plan);
+        if (!hasPlanned && chosen.filter(members -> keepsOwners(plan, members)).isPresent()) {
+            hasPlanned = takeOver(control, committer);
+        }
         if (!awaitsRetry() && hasPlanned) {
             plan.members().stream()
                     .flatMap(member -> roster.current(member, plan).stream())
@@ -98,21 +102,43 @@ final class Planner {
         boolean renew = !hasPlanned || retry || !damagedUnder(plan).isEmpty() || placement.isTimeToHandOver(plan, lull);
         Predicate<List<Plan.Member>> isDue = members -> renew || !members.equals(plan.members());
         budget.setOverload(null);
-        Optional<List<Plan.Member>> chosen = membership.choose(plan, lull).filter(isDue);
-        if (chosen.isEmpty()) {
+        if (chosen.filter(isDue).isEmpty()) {
             return Optional.empty();
         }
-        Optional<Plan> next = planFor(chosen.get(), control);
+        Optional<Plan> next = planFor(chosen.orElseThrow(), control, renew);
         if (next.isPresent()) {
             return next;
         }
         // A node that is slow, or has only just returned, is better than no place at all.
         budget.setOverload(null);
-        return Optional.of(membership.everyone()).filter(isDue).flatMap(everyone -> planFor(everyone, control));
+        return Optional.of(membership.everyone()).filter(isDue).flatMap(everyone -> planFor(everyone, control, renew));
+    }
+
+    /** Another build of the job may have changed the plan's shape. */
+    private boolean takeOver(Control control, Committer committer) {
+        Plan plan = control.plan();
+        List<Report> owners = plan.ownerMembers().stream()
+                .flatMap(member -> roster.live(member.node()).stream())
+                .toList();
+        return owners.stream()
+                        .allMatch(
+                                report -> report.build() == node.catalog().job().build())
+                && committer.resume(
+                        control,
+                        owners.stream()
+                                .filter(report -> report.epoch() == plan.epoch())
+                                .toList());
+    }
+
+    private static boolean keepsOwners(Plan plan, List<Plan.Member> members) {
+        return plan.epoch() > 0 && Set.copyOf(members).containsAll(plan.ownerMembers());
     }
 
     /** Returns nothing if the partitions do not fit into these members' memory. */
-    private Optional<Plan> planFor(List<Plan.Member> members, Control control) {
+    private Optional<Plan> planFor(List<Plan.Member> members, Control control, boolean renew) {
+        if (!renew && keepsOwners(control.plan(), members)) {
+            return Optional.of(control.plan().withMembers(members));
+        }
         Control kept = mayGoOn(control.passes(), members) ? control : control.afresh();
         Assignment assignment = placement.assignment(control.plan(), members);
         assignment.noteDamaged(damagedUnder(control.plan()));
@@ -139,14 +165,18 @@ final class Planner {
                                 roster.live(member.node()).orElseThrow()));
     }
 
-    /** Notes that a new plan has been stored. */
+    /** Notes that a new plan has been stored, or the same with other members. */
     void noteReplanned(Control before, Control after) {
-        hasPlanned = true;
-        awaitsRetry = false;
+        boolean isNew = after.plan().epoch() > before.plan().epoch();
+        if (isNew) {
+            hasPlanned = true;
+            awaitsRetry = false;
+        }
         membership.noteReplanned(before.plan(), after.plan());
         LOG.info(
-                "Epoch {}: {} of {} nodes work on from window {}; down: {}; lacking: [{}]; patience: {} rounds",
+                "Epoch {}{}: {} of {} nodes work on from window {}; down: {}; lacking: [{}]; patience: {} rounds",
                 after.plan().epoch(),
+                isNew ? "" : " goes on",
                 after.plan().members().size(),
                 roster.lineup().count(),
                 after.published() + 1,

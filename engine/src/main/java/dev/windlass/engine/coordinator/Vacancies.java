@@ -21,7 +21,7 @@ import java.util.TreeMap;
  * do not depose each other in turn.
  *
  * <p>A coordinator that seems to have crashed is succeeded at once. It may be alive behind a firewall, so its successor
- * does everything but publish until the old lease has run out.
+ * does everything but publish until the old lease has run out. So is one that has found itself slow.
  */
 final class Vacancies {
     static final long TAKEOVER_MILLIS = Coordinator.LEASE_MILLIS + 300;
@@ -152,6 +152,13 @@ final class Vacancies {
 
     private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp) {
         long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
+        if (node.view().isSlow(node.id())) {
+            // It stands only if no other voter does.
+            staggerMillis += 2 * TAKEOVER_MILLIS;
+        } else if (node.view().isSlow(holder)
+                && node.view().term() == cell.value().term()) {
+            return 0;
+        }
         Timeout sinceCrash = crashes.get(holder);
         if (cell.value().term() == crashedTerm && sinceCrash != null && sinceCrash.isWithin(RECENT_CRASH_MILLIS)) {
             return staggerMillis - sinceCrash.elapsed();
@@ -168,7 +175,8 @@ final class Vacancies {
         boolean mayBeAlive = sincePulse.isWithin(REWRITE_MILLIS) || patience() > 1;
         long allowedMillis = mayBeAlive ? REWRITE_MILLIS * patience() : WATCH_MILLIS;
         // A store that keeps failing must not keep a dead coordinator in office.
-        long rewriteMillis = Math.min(allowedMillis - storeUp.elapsed(), 3 * TAKEOVER_MILLIS - overdueMillis);
+        long rewriteMillis =
+                Math.min(allowedMillis + staggerMillis - storeUp.elapsed(), 3 * TAKEOVER_MILLIS - overdueMillis);
         return Math.max(-overdueMillis, rewriteMillis);
     }
 }

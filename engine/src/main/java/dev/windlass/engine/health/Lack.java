@@ -15,8 +15,8 @@ public enum Lack {
     PEER(4, 4),
     /** The use of a partition's journals. */
     STORAGE(24, 240),
-    /** The speed of its peers. */
-    CPU(20, 20 << 10);
+    /** The speed of its peers' network, disk or processor. One pause shows in the timings for less than this. */
+    SPEED(20, 20 << 10);
 
     private static final int FORGOTTEN_AFTER_ROUNDS = 2_400;
 
@@ -26,6 +26,11 @@ public enum Lack {
     Lack(int firstRounds, int maxRounds) {
         this.firstRounds = firstRounds;
         this.maxRounds = maxRounds;
+    }
+
+    /** Returns for how many rounds it is borne with while no node has been dropped for it. */
+    public int firstRounds() {
+        return firstRounds;
     }
 
     /** Returns a cluster's tolerance of this lack, in which a failure is a node dropped for it. */

@@ -1,10 +1,10 @@
 package dev.windlass.engine.health;
 
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** One node's {@link Health}, and the time-outs that turn what is seen of it into events. Time is counted in rounds. */
@@ -21,6 +21,7 @@ public final class NodeHealth {
     private final Timeout sincePulse;
     private final Backoff rest;
     private final Map<Lack, Timeout> lacking = new EnumMap<>(Lack.class);
+    private final Set<Lack> overdue = EnumSet.noneOf(Lack.class);
     private Health state = Health.UNKNOWN;
 
     public NodeHealth(LongSupplier round) {
@@ -42,6 +43,11 @@ public final class NodeHealth {
     /** Returns what it was last found to lack, even if it has fallen silent since. */
     public Set<Lack> lacks() {
         return lacking.keySet();
+    }
+
+    /** Returns those of its lacks that have lasted too long. */
+    public Set<Lack> overdue() {
+        return overdue;
     }
 
     public void noteAnswer() {
@@ -74,24 +80,19 @@ public final class NodeHealth {
         }
     }
 
-    /**
-     * Takes in what it lacks now.
-     *
-     * @param doesHarm whether a lack does harm just now; its time runs only while it does so without a break
-     * @param tolerance for how many rounds a lack is borne with
-     */
-    public void judgeLacks(Set<Lack> lacks, Predicate<Lack> doesHarm, ToLongFunction<Lack> tolerance) {
+    /** Takes in what it lacks now, and for how many rounds on end each lack is borne with. */
+    public void judgeLacks(Set<Lack> lacks, ToLongFunction<Lack> tolerance) {
         lacking.keySet().retainAll(lacks);
-        boolean tooLong = false;
+        overdue.clear();
         for (Lack lack : lacks) {
-            Timeout harm = lacking.computeIfAbsent(lack, _ -> new Timeout(round));
-            harm.runWhile(doesHarm.test(lack));
-            tooLong |= harm.hasReached(tolerance.applyAsLong(lack));
+            if (lacking.computeIfAbsent(lack, _ -> Timeout.started(round)).hasReached(tolerance.applyAsLong(lack))) {
+                overdue.add(lack);
+            }
         }
         if (lacks.isEmpty()) {
             apply(rest.isWaiting() ? Health.Event.WELL : Health.Event.RESTED);
         } else {
-            apply(tooLong ? Health.Event.LACKED_TOO_LONG : Health.Event.LACKING);
+            apply(overdue.isEmpty() ? Health.Event.LACKING : Health.Event.LACKED_TOO_LONG);
         }
     }
 

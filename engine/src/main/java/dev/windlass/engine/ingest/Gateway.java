@@ -52,6 +52,7 @@ public final class Gateway {
 
     /** An owner may be missing, or unable to log, just because of a shortage. */
     private Verdict callOwner(Submit request) {
+        node.view().turnAwayIfSlow(node.id());
         try {
             return node.router().callOwner(request.partition(), request);
         } catch (EngineException e) {

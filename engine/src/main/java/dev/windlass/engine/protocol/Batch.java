@@ -16,6 +16,12 @@ public record Batch(long number, long[] windows, int pass, boolean early) {
     /** The other passes that a window may have are kept for the input that is waiting when it closes. */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 
+    /** Tells whether the control record holds this batch's results, which it takes in one write. */
+    public boolean isRecordedIn(Progress progress) {
+        return progress.published() >= windows[0]
+                || (progress.published() + 1 == windows[0] && progress.passes() > pass);
+    }
+
     public long lastWindow() {
         return windows[windows.length - 1];
     }

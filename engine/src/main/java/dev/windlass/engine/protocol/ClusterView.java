@@ -1,11 +1,13 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.state.CarriedState;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class ClusterView {
     private long heardAt;
     private long steadySince;
     private int[] downNodes = {};
+    private volatile List<SlowNode> slowNodes = List.of();
     private @Nullable Batch batch;
 
     public ClusterView(Fibers fibers, Shape shape, EngineSettings settings) {
@@ -62,6 +65,7 @@ public final class ClusterView {
         }
         heardAt = fibers.now();
         downNodes = directive.downNodes();
+        slowNodes = directive.slowNodes();
         coordinator = sender;
         term = directive.term();
         sequence = directive.sequence();
@@ -115,6 +119,23 @@ public final class ClusterView {
         return starvation;
     }
 
+    public List<SlowNode> slowNodes() {
+        return slowNodes;
+    }
+
+    public boolean isSlow(int node) {
+        return slowNodes.stream().anyMatch(slow -> slow.node() == node);
+    }
+
+    /** Refuses a client of the given node if that is slow, since any other node will serve it sooner. Any thread may call this. */
+    public void turnAwayIfSlow(int node) {
+        for (SlowNode slow : slowNodes) {
+            if (slow.node() == node) {
+                throw EngineException.unavailable(slow.inWords() + ": ask another node");
+            }
+        }
+    }
+
     public int coordinator() {
         return coordinator;
     }
@@ -143,9 +164,11 @@ public final class ClusterView {
 
     /** Tells whether the coordinator is sure to hear a node, and so is not about to move its partitions. */
     public boolean vouchesFor(int node) {
-        return fibers.now() - heardAt <= STEADY_MILLIS
-                && heardAt - steadySince >= STEADY_MILLIS
-                && Arrays.stream(downNodes).noneMatch(down -> down == node);
+        return fibers.now() - heardAt <= STEADY_MILLIS && heardAt - steadySince >= STEADY_MILLIS && !isDown(node);
+    }
+
+    public boolean isDown(int node) {
+        return Arrays.stream(downNodes).anyMatch(down -> down == node);
     }
 
     /** Returns the cluster's time as last heard, which is too early if that message had been waiting. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param authority left out unless the coordinator hears a majority of the voters, and so knows the time
  * @param latest the last commit, if any
  * @param downNodes those that have stopped answering
+ * @param untestedNodes those that answer again, and get no copies of ledgers until they have shown that they are not slow
  * @param plan left out if the node has it already
  * @param batch what to run now, if anything
  * @param duties left out if they are to stay as they are
@@ -28,6 +29,8 @@ public record Directive(
         Progress progress,
         @Nullable Commit latest,
         int[] downNodes,
+        List<SlowNode> slowNodes,
+        int[] untestedNodes,
         @Nullable Plan plan,
         @Nullable Batch batch,
         @Nullable Duties duties,
@@ -44,6 +47,8 @@ public record Directive(
                 progress,
                 latest,
                 downNodes,
+                slowNodes,
+                untestedNodes,
                 lacked,
                 batch,
                 own,

@@ -7,7 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who works on what. Every failure, return or retry makes a new plan, and a window is attempted once in each.
+ * Who works on what. Every change of owners and every retry makes a new plan, and a window is attempted once in each.
+ *
+ * <p>Members without partitions come and go within a plan. Only the coordinator needs to know, so nodes are not told.
  *
  * @param epoch the plan's number
  * @param members the processes that work, in the order of their nodes
@@ -32,6 +34,18 @@ public record Plan(
     /** Returns the plan of a cluster that has not started. */
     public static Plan none(Shape shape) {
         return new Plan(0, shape, List.of(), new int[0], new long[0], false, Version.EMPTY, null);
+    }
+
+    public Plan withMembers(List<Member> next) {
+        return new Plan(epoch, shape, next, owners, ownedSince, grid, base, resume);
+    }
+
+    /** Returns the members that own partitions. */
+    public List<Member> ownerMembers() {
+        int[] nodes = ownerNodes();
+        return members.stream()
+                .filter(member -> Arrays.binarySearch(nodes, member.node()) >= 0)
+                .toList();
     }
 
     public boolean hasPartitionsOn(Member member) {

@@ -2,6 +2,7 @@ package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Usage;
+import dev.windlass.engine.health.Timings;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.wire.Message;
 import java.util.Arrays;
@@ -22,9 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachable the nodes that it needs and cannot reach
  * @param replicas the partitions of whose state it has a copy
  * @param leaving whether its process is about to end, and wants to hand its partitions over first
- * @param standardWorkMillis how long it has lately taken for work that is the same on every node
  * @param trouble why a partition cannot use its journals, or nothing
- * @param readsWait whether it is in the middle of answering a read
  */
 public record Report(
         long incarnation,
@@ -42,9 +41,8 @@ public record Report(
         List<Copy> replicas,
         Usage usage,
         boolean leaving,
-        long standardWorkMillis,
-        String trouble,
-        boolean readsWait)
+        Timings timings,
+        String trouble)
         implements Message {
 
     /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */
@@ -129,7 +127,8 @@ public record Report(
      * @param waiting whether it has been waiting for other nodes for a while
      * @param failure why the attempt has ended, if it has
      * @param damaged its partitions that have met a damaged local file, and need to be restored again
-     * @param finished the last batch whose changes are durable, until it is published
+     * @param directed the last batch that it was told to run
+     * @param finished the last batch whose changes are durable, until that is recorded
      */
     public record Looping(
             boolean ready,
@@ -137,7 +136,11 @@ public record Report(
             boolean waiting,
             @Nullable Failure failure,
             int[] damaged,
+            @Nullable Batch directed,
             @Nullable Finished finished) {
+        /** A node without partitions has no attempt, and is ready for any plan that gives it none. */
+        public static final Looping IDLE = new Looping(true, "", false, null, new int[0], null, null);
+
         public long finishedBatch() {
             return finished == null ? 0 : finished.batch();
         }

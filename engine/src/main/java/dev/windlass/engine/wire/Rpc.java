@@ -94,6 +94,15 @@ public final class Rpc {
         serve(type, /* mayWait= */ false, handler);
     }
 
+    /** Like {@link #serve}, for a handler that needs no turn. It runs on the network's thread, and its future never fails. */
+    public <R extends Record, Q extends Record & Request<R>> void serveAside(
+            Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+        addRoute(new Route(type, answerClassOf(type), Runnable::run, (sender, envelope) -> {
+            var _ = handler.apply(type.cast(envelope.body()))
+                    .thenAccept(answer -> reply(sender, envelope, answer, /* mayWait= */ false));
+        }));
+    }
+
     /** Like {@link #serve}, for large requests. The gate is asked on the network's thread, before one waits for a turn. */
     public <R extends Record, Q extends Record & Request<R>> void serveThrough(
             Gate<Q> gate, Class<Q> type, Function<Q, R> handler) {

@@ -10,6 +10,7 @@ import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Report;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -64,9 +65,11 @@ final class Attempt {
         scope.spawnComputing(() -> soleAttempt.hold(this::run));
     }
 
-    void direct(@Nullable Batch batch) {
-        directed = partitions.isEmpty() ? null : batch;
-        if (batch == null) {
+    /** Takes in a directive. A coordinator that names no batch may be a new one, which needs to hear of the last. */
+    void direct(@Nullable Batch batch, Progress progress) {
+        if (batch != null) {
+            directed = batch;
+        } else if (directed != null && directed.isRecordedIn(progress)) {
             finished = null;
         }
     }
@@ -87,7 +90,13 @@ final class Attempt {
     Report.Looping report() {
         int[] damaged = damagedPartitions();
         return new Report.Looping(
-                ready, activity.get(), exchange.isWaiting(), damaged.length == 0 ? failure : null, damaged, finished);
+                ready,
+                activity.get(),
+                exchange.isWaiting(),
+                damaged.length == 0 ? failure : null,
+                damaged,
+                directed,
+                finished);
     }
 
     void cancel() {

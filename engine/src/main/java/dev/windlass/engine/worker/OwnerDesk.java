@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** Answers the requests that go to a partition's owner. */
 final class OwnerDesk {
@@ -31,7 +30,6 @@ final class OwnerDesk {
     private final ClusterView view;
     private final OwnedPartitions partitions;
     private final BooleanSupplier attemptIsReady;
-    private int openReads;
 
     private OwnerDesk(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
         this.node = node;
@@ -40,33 +38,19 @@ final class OwnerDesk {
         this.attemptIsReady = attemptIsReady;
     }
 
-    static OwnerDesk open(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
+    static void open(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
         OwnerDesk desk = new OwnerDesk(node, partitions, attemptIsReady);
         node.rpc().serveThrough(new Intake(node, partitions.admission().outstanding()), Submit.class, desk::submit);
-        node.rpc().serve(ReadInput.class, request -> desk.counted(() -> desk.readInput(request)));
+        node.rpc().serve(ReadInput.class, desk::readInput);
         node.rpc()
                 .serve(
                         Follow.class,
                         follow -> partitions
                                 .restored(follow.partition(), Partition::state)
                                 .end());
-        node.rpc().serve(Ask.class, ask -> desk.counted(() -> desk.answer(ask)));
-        node.rpc().serve(BackupCalls.ReadPage.class, request -> desk.counted(() -> desk.readPage(request)));
+        node.rpc().serve(Ask.class, desk::answer);
+        node.rpc().serve(BackupCalls.ReadPage.class, desk::readPage);
         node.rpc().serve(BackupCalls.LoadPage.class, desk::loadPage);
-        return desk;
-    }
-
-    boolean readsWait() {
-        return openReads > 0;
-    }
-
-    private <T> T counted(Supplier<T> read) {
-        openReads++;
-        try {
-            return read.get();
-        } finally {
-            openReads--;
-        }
     }
 
     private Verdict submit(Submit request) {

@@ -11,15 +11,19 @@ import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.SlowNode;
 import dev.windlass.engine.protocol.SteadyClock;
 import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.wire.Request;
 import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the coordinator's directives, and reports back. */
@@ -31,9 +35,8 @@ public final class Worker {
     private final ComputeThreads threads;
     private final Permits soleAttempt;
     private final Signal changed;
-    private final Pace pace;
+    private final Watcher watcher;
     private final SteadyClock clock;
-    private final OwnerDesk desk;
     private @Nullable Attempt attempt;
     private long reportSequence;
     private boolean mayHaveNews;
@@ -48,12 +51,12 @@ public final class Worker {
                 new ComputeThreads(node.fibers(), node.platform().scheduler().cores(), new AtomicLong());
         this.soleAttempt = new Permits(node.fibers(), 1);
         this.changed = new Signal(node.fibers());
-        this.pace = new Pace(node.fibers(), node.platform().scheduler());
+        this.watcher = new Watcher(node);
         this.clock = new SteadyClock(node.fibers()::now);
         this.partitions = new OwnedPartitions(node, changed, this::noteChange);
         node.rpc().serveNotices(Directive.class, this::follow);
         node.rpc().serveAtOnce(Frame.class, this::receive);
-        this.desk = OwnerDesk.open(
+        OwnerDesk.open(
                 node, partitions, () -> attempt != null && attempt.report().ready());
         node.fibers().spawn(this::sendReports);
     }
@@ -75,7 +78,11 @@ public final class Worker {
     /** Has other nodes take this one's partitions, and waits until they have, for as long as there are any and the limit allows. */
     public void handOver(long limitMillis) {
         leaving = true;
-        changed.await(() -> partitions.all().isEmpty() || view.plan().members().size() == 1, limitMillis);
+        changed.await(() -> partitions.all().isEmpty() || isAlone(), limitMillis);
+    }
+
+    private boolean isAlone() {
+        return node.lineup().nodes().allMatch(other -> other == node.id() || view.isDown(other));
     }
 
     private void follow(int sender, Directive directive) {
@@ -85,20 +92,13 @@ public final class Worker {
         if (!view.hear(sender, directive)) {
             return;
         }
-        node.rpc().stopDoubting(node.lineup().retired());
-        NavigableSet<Integer> avoided = new TreeSet<>();
-        IntStream.concat(
-                        Arrays.stream(directive.downNodes()),
-                        Arrays.stream(node.rpc().unreachableNodes()))
-                .filter(other -> other != node.id())
-                .forEach(avoided::add);
-        node.platform().ledgers().avoid(avoided);
+        avoidUnhealthyNodes(directive);
         if (view.plan().epoch() > partitions.epoch()) {
             adopt(view.plan());
         }
         partitions.dropPublished();
         if (attempt != null && directive.progress().epoch() == partitions.epoch()) {
-            attempt.direct(directive.batch());
+            attempt.direct(directive.batch(), directive.progress());
         }
         if (directive.duties() != null && directive.progress().epoch() == partitions.epoch()) {
             partitions.replicas().direct(directive.duties());
@@ -114,6 +114,26 @@ public final class Worker {
         noteChange();
     }
 
+    private void avoidUnhealthyNodes(Directive directive) {
+        node.rpc().stopDoubting(node.lineup().retired());
+        watcher.noteDown(directive.downNodes());
+        NavigableSet<Integer> avoided = new TreeSet<>();
+        IntStream.concat(
+                        Arrays.stream(directive.downNodes()),
+                        Arrays.stream(node.rpc().unreachableNodes()))
+                .filter(other -> other != node.id())
+                .forEach(avoided::add);
+        node.platform().ledgers().avoid(avoided);
+        Set<Integer> slow = directive.slowNodes().stream().map(SlowNode::node).collect(Collectors.toSet());
+        node.platform().metadata().avoidSlow(slow);
+        node.platform()
+                .ledgers()
+                .avoidSlow(Stream.concat(
+                                slow.stream(),
+                                Arrays.stream(directive.untestedNodes()).boxed())
+                        .collect(Collectors.toSet()));
+    }
+
     private void adopt(Plan plan) {
         if (attempt != null) {
             attempt.cancel();
@@ -121,7 +141,7 @@ public final class Worker {
         }
         boolean member = plan.members().contains(new Plan.Member(node.id(), incarnation));
         partitions.adopt(plan, member);
-        if (member) {
+        if (!partitions.all().isEmpty()) {
             attempt = new Attempt(node, plan, partitions.all(), threads, soleAttempt, changed, this::noteChange);
         }
     }
@@ -165,14 +185,13 @@ public final class Worker {
                 clock.jumpMillis(),
                 partitions.epoch(),
                 partitions.reportInput(),
-                attempt == null ? new Report.Looping(false, "", false, null, new int[0], null) : attempt.report(),
+                attempt == null ? Report.Looping.IDLE : attempt.report(),
                 node.rpc().unreachableNodes(),
                 node.platform().ledgers().copies(),
                 partitions.replicas().report(),
                 partitions.reportUsage(),
                 leaving,
-                pace.standardWorkMillis(),
-                partitions.trouble(),
-                desk.readsWait());
+                watcher.timings(),
+                partitions.trouble());
     }
 }

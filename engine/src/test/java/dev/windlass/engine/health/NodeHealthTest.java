@@ -17,7 +17,7 @@ class NodeHealthTest {
     @BeforeEach
     void meet() {
         health.noteAnswer();
-        judge(true);
+        judge();
     }
 
     @Test
@@ -39,28 +39,30 @@ class NodeHealthTest {
     void aPulseDoesNotBringBackANodeThatHasCrashed() {
         health.noteCrash();
         health.notePulse();
-        judge(true);
+        judge();
 
         assertThat(health.state()).isEqualTo(Health.DOWN);
     }
 
     @Test
-    void aLackCostsTheWorkOnlyOnceItHasDoneHarmWithoutABreak() {
+    void aLackCostsTheWorkOnlyOnceItHasLastedWithoutABreak() {
         for (int turn = 0; turn < 10 * TOLERANCE; turn++, round++) {
-            judge(turn % TOLERANCE != TOLERANCE - 1, Lack.CPU);
-            assertThat(health.state()).isEqualTo(Health.AILING);
+            boolean lacks = turn % TOLERANCE != TOLERANCE - 1;
+            judge(lacks ? new Lack[] {Lack.PEER} : new Lack[0]);
+            assertThat(health.state()).isEqualTo(lacks ? Health.AILING : Health.FIT);
         }
 
-        assertThat(roundsUntil(Health.UNFIT, () -> judge(true, Lack.CPU))).isEqualTo(TOLERANCE + 1);
+        assertThat(roundsUntil(Health.UNFIT, () -> judge(Lack.PEER))).isEqualTo(TOLERANCE + 1);
+        assertThat(health.overdue()).containsExactly(Lack.PEER);
     }
 
     @Test
     void aLackThatComesAndGoesDoesNotHideOneThatStays() {
         int rounds = roundsUntil(Health.UNFIT, () -> {
             if (round % 2 == 0) {
-                judge(true, Lack.STORAGE);
+                judge(Lack.STORAGE);
             } else {
-                judge(true, Lack.STORAGE, Lack.PEER);
+                judge(Lack.STORAGE, Lack.PEER);
             }
         });
 
@@ -78,11 +80,11 @@ class NodeHealthTest {
     private int restAfterADrop() {
         health.noteDropped();
         assertThat(health.state()).isEqualTo(Health.RESTING);
-        return roundsUntil(Health.FIT, () -> judge(true));
+        return roundsUntil(Health.FIT, () -> judge());
     }
 
-    private void judge(boolean doesHarm, Lack... lacks) {
-        health.judgeLacks(Set.of(lacks), _ -> doesHarm, _ -> TOLERANCE);
+    private void judge(Lack... lacks) {
+        health.judgeLacks(Set.of(lacks), _ -> TOLERANCE);
     }
 
     private int roundsUntil(Health wanted, Runnable everyRound) {

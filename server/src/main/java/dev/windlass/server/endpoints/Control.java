@@ -7,6 +7,7 @@ import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.ClusterStatus.NodeStatus;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
@@ -61,7 +62,13 @@ record Control(Backend backend) {
             long limitBytes,
             @Nullable String warning) {}
 
-    record Member(int id, NodeState state, String url, int partitions, String detail) {}
+    record Member(
+            int id,
+            NodeState state,
+            String url,
+            int partitions,
+            String detail,
+            @Nullable Bottleneck slow) {}
 
     void status(Call call, Reply reply) {
         call.room().take(statusBytes());
@@ -133,6 +140,6 @@ record Control(Backend backend) {
         return Stream.of(backend.node().known().list().addressOf(node.id()))
                 .filter(address -> !address.equals(NodeAddress.NONE))
                 .map(address -> address.url(backend.node().tls().isPresent()).toString())
-                .map(url -> new Member(node.id(), node.state(), url, node.partitions(), node.detail()));
+                .map(url -> new Member(node.id(), node.state(), url, node.partitions(), node.detail(), node.slow()));
     }
 }

@@ -44,10 +44,11 @@ final class Health {
         return serves;
     }
 
-    /** Whether links are taken does not count: a cluster that pushes back on them still answers reads. */
+    /** Whether links are taken does not count: a cluster that pushes back on them still answers reads. A slow node knows the answer without asking. */
     private static boolean isAtWork(Backend backend) {
-        return backend.status().nodes().stream()
-                .filter(node -> node.id() == backend.node().id())
-                .anyMatch(node -> node.state() == NodeState.UP || node.state() == NodeState.RETIRING);
+        return !backend.node().known().isSlow(backend.node().id())
+                && backend.status().nodes().stream()
+                        .filter(node -> node.id() == backend.node().id())
+                        .anyMatch(node -> node.state() == NodeState.UP || node.state() == NodeState.RETIRING);
     }
 }

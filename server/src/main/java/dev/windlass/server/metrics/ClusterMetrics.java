@@ -72,6 +72,13 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
                         .filter(node -> node.state() != NodeState.UP)
                         .map(node -> point(
                                 1, Labels.of("node", Integer.toString(node.id()), "state", nameOf(node.state())))));
+        gauges.add(
+                "node_slow",
+                "1 for each node that is excluded because it is far slower than the others.",
+                status.nodes().stream()
+                        .flatMap(node -> Stream.ofNullable(node.slow())
+                                .map(cause -> point(
+                                        1, Labels.of("node", Integer.toString(node.id()), "cause", nameOf(cause))))));
     }
 
     private static void addReserves(ClusterStatus.Reserves reserves, Gauges gauges) {

@@ -28,6 +28,7 @@ final class Caller {
     private final Cluster cluster;
     private final World world;
     private final Set<Integer> silentNodes = new HashSet<>();
+    private Set<Integer> unlisted = Set.of();
     private boolean isSlowest;
     private boolean retriesAtRandom;
     private int retryAfterMillis;
@@ -82,6 +83,10 @@ final class Caller {
                 || refusal.reason() == EngineException.Reason.OVERLOADED;
     }
 
+    void leaveOut(Set<Integer> nodes) {
+        unlisted = nodes;
+    }
+
     void retryAtRandom() {
         retriesAtRandom = true;
     }
@@ -102,8 +107,10 @@ final class Caller {
                         ? cluster.anyNode()
                         : (node + 1) % cluster.settings().nodes()) {
             silentNodes.removeIf(silent -> cluster.process(silent).isRunning());
-            if (silentNodes.contains(node)
-                    && silentNodes.size() < cluster.settings().nodes()) {
+            if (unlisted.contains(node)
+                    || (silentNodes.contains(node)
+                            && silentNodes.size() + unlisted.size()
+                                    < cluster.settings().nodes())) {
                 continue;
             }
             Optional<T> answer = attempt.apply(node);

@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.Site;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +33,11 @@ public final class Clients {
         this.audit = new Audit(settings, cluster.workload());
         this.writer = new Writer(cluster, caller, watermark, audit);
         this.reader = new Reader(cluster, caller, watermark, audit);
+    }
+
+    /** Has calls that may go to any node leave these out, as a load balancer would. */
+    public void leaveOut(Set<Integer> nodes) {
+        caller.leaveOut(nodes);
     }
 
     /** Has a call that gets no answer go on to a random node, perhaps the same, instead of the next. */

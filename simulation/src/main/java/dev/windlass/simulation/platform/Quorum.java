@@ -9,14 +9,22 @@ final class Quorum {
     private static final int MIN_ELECTION_MILLIS = 200;
     private static final int MAX_ELECTION_MILLIS = 3_000;
 
+    // A leader whose commits are slow for a while gives way by itself, but not often.
+    private static final int SLOW_COMMIT_MICROS = 400_000;
+    private static final int SLOW_FOR_MILLIS = 2_500;
+    private static final int REST_MILLIS = 60_000;
+
     private final World world;
     private final Topology topology;
     private int leader;
     private long electedAtMillis;
+    private long quickCommitAtMillis;
+    private final long[] restsUntilMillis;
 
     Quorum(World world, Topology topology) {
         this.world = world;
         this.topology = topology;
+        this.restsUntilMillis = new long[topology.voters()];
         this.leader = world.random().nextInt(topology.voters());
     }
 
@@ -43,15 +51,20 @@ final class Quorum {
         Machine leading = topology.machine(leader);
         Machine follower = topology.machine((leader + 1) % topology.voters());
         Machine other = topology.machine((leader + 2) % topology.voters());
-        return caller.sendTo(leading, 0)
-                + Math.min(roundTrip(leading, follower), roundTrip(leading, other))
-                + leading.sendTo(caller, 0);
+        long commitMicros = Math.min(roundTrip(leading, follower), roundTrip(leading, other));
+        if (commitMicros < SLOW_COMMIT_MICROS) {
+            quickCommitAtMillis = world.millis();
+        } else if (world.millis() - quickCommitAtMillis > SLOW_FOR_MILLIS) {
+            stepDown(leader);
+        }
+        return caller.sendTo(leading, 0) + commitMicros + leading.sendTo(caller, 0);
     }
 
     /** Has a voter give way if it leads. The others need not notice a silence first, so the election is short. */
     void stepDown(int voter) {
         int next = (voter + 1) % topology.voters();
-        if (voter == leader && next != voter && canLead(next)) {
+        if (voter == leader && next != voter && canLead(next) && world.millis() >= restsUntilMillis[voter]) {
+            restsUntilMillis[voter] = world.millis() + REST_MILLIS;
             leader = next;
             electedAtMillis = world.millis() + world.random().nextInt(MIN_ELECTION_MILLIS, 4 * MIN_ELECTION_MILLIS);
         }

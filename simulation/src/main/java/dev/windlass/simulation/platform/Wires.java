@@ -82,6 +82,7 @@ final class Wires {
         micros = Math.max(
                 topology.machine(from).slowed(micros), topology.machine(to).slowed(micros));
         micros += lane == Lane.BULK ? frame.length / BYTES_PER_MICRO : 0;
+        micros += topology.machine(from).sendTo(topology.machine(to), frame.length);
         if (world.chance(weather.frameDelay())) {
             micros += world.random().nextInt(MAX_DELAY_MICROS >> world.random().nextInt(8));
         }

@@ -16,7 +16,10 @@ enum Fault {
     BROKEN_LINK,
     /** A firewall refuses some nodes' connections to one that runs on, so that they take it for crashed. */
     FIREWALL,
+    /** A node is slow at everything. */
     SLOW_NODE,
+    /** A node's link, disk or processor alone is slow. */
+    SLOW_PART,
     CLOCK_JUMP,
     FULL_DISK,
     /** A node's local copies come to harm while it runs. */

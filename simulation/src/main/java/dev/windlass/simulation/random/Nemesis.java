@@ -8,6 +8,7 @@ import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.platform.Weather;
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.Slowness;
 import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class Nemesis {
             Fault.BROKEN_LINK,
             Fault.FIREWALL,
             Fault.SLOW_NODE,
+            Fault.SLOW_PART,
             Fault.FULL_DISK);
 
     /** Sealing and reading ledgers is what a node in recovery does, and writing metadata what the coordinator does. */
@@ -187,6 +189,11 @@ final class Nemesis {
             case SLOW_NODE -> {
                 machine.setSlowdown(world.pick(List.of(10, 100, 500)));
                 yield () -> machine.setSlowdown(1);
+            }
+            case SLOW_PART -> {
+                Slowness slowness = world.pick(List.of(Slowness.values()));
+                world.logFault("  " + slowness);
+                yield slowness.inflictOn(world, machine);
             }
             case CLOCK_JUMP -> jumpClock(machine);
             case FULL_DISK -> {

@@ -65,18 +65,32 @@ class ResizingRunTest {
             clients.awaitHealth();
             clients.verify(4);
 
-            IntSummaryStatistics partitions = Stream.generate(clients::status)
-                    .filter(ClusterStatus::fullyReplicated)
-                    .findFirst()
-                    .orElseThrow()
-                    .nodes()
-                    .stream()
-                    .mapToInt(ClusterStatus.NodeStatus::partitions)
-                    .summaryStatistics();
+            // Handovers follow a node's return, and full replication does not wait for them.
+            clients.expect("spread the partitions evenly", () -> {
+                while (!isEven(partitionsOfEachNode(clients))) {
+                    world.sleep(250);
+                }
+            });
+            IntSummaryStatistics partitions = partitionsOfEachNode(clients);
             assertThat(partitions.getCount()).isEqualTo(cluster.site().lineup().count());
             assertThat(partitions.getSum()).isEqualTo(setup.settings().partitions());
-            assertThat(partitions.getMax() - partitions.getMin()).isLessThanOrEqualTo(1);
+            assertThat(isEven(partitions)).isTrue();
         });
+    }
+
+    private static IntSummaryStatistics partitionsOfEachNode(Clients clients) {
+        return Stream.generate(clients::status)
+                .filter(ClusterStatus::fullyReplicated)
+                .findFirst()
+                .orElseThrow()
+                .nodes()
+                .stream()
+                .mapToInt(ClusterStatus.NodeStatus::partitions)
+                .summaryStatistics();
+    }
+
+    private static boolean isEven(IntSummaryStatistics partitions) {
+        return partitions.getMax() - partitions.getMin() <= 1;
     }
 
     private static Lineup next(World world, Lineup now, int machines) {

@@ -55,20 +55,21 @@ class BrokenLinksTest {
         });
     }
 
-    /** Each cut is shorter than a lease, so no other voter ever takes over. */
+    /** Each cut is shorter than a lease, so it never stops writing for long enough to lose its office that way. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void aCoordinatorWhoseNetworkKeepsFailingBrieflyResigns(int seed) {
+    void aCoordinatorWhoseNetworkKeepsFailingBrieflyIsReplaced(int seed) {
         Scenario s = new Scenario(seed);
         s.run(() -> {
             int coordinator = s.clients.status().coordinator();
-            cutOffBriefly(s, coordinator, 3);
+            cutOffBriefly(s, coordinator, 1);
             assertThat(s.clients.status().coordinator()).isEqualTo(coordinator);
 
-            cutOffBriefly(s, coordinator, 1);
+            cutOffBriefly(s, coordinator, 3);
             s.submit(0, 20);
             s.clients.verify(1);
-            assertThat(s.world.runLog().lastLines(1_000)).contains("resigns as coordinator: its network fails");
+            assertThat(s.world.runLog().lastLines(1_000))
+                    .contains("Node " + coordinator + " is far slower than the other nodes, because of its network");
             assertThat(s.clients.status().coordinator()).isNotEqualTo(coordinator);
         });
     }

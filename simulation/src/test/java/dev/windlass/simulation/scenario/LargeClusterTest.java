@@ -66,6 +66,9 @@ class LargeClusterTest {
                 s.world.sleep(300);
             }
             s.clients.awaitHealth();
+            s.await(
+                    "give the last node work",
+                    () -> s.clients.status().nodes().getLast().partitions() > 0);
             // No plan drops a node, and one lets all 15 in. It takes the voters' partitions, and one more evens out.
             assertThat(membersOfEachPlan(s))
                     .startsWith(40, 25, 40)

@@ -3,13 +3,14 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A slow machine loses its work, but only if it alone is slow and windows or reads wait. */
+/** A slow machine loses its work, but only if the others are faster. */
 class SlowNodeTest {
     private static final int SLOWDOWN = 500;
     private static final int WINDOWS = 10;
@@ -71,11 +72,16 @@ class SlowNodeTest {
         });
     }
 
+    /** The first request after a quiet hour must not have to wait for it either. */
     @Test
-    void aSlowNodeIsKeptWhileNoWindowWaits() {
-        assertPlanOutlasts(() -> {
+    void aSlowNodeIsDroppedInOnePlanThoughNothingWaitsForIt() {
+        s.run(() -> {
+            long epoch = s.clients.status().epoch();
             machine(4).setSlowdown(SLOWDOWN);
             s.world.sleep(120_000);
+
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch + 1);
+            assertThat(s.clients.status().nodes().get(4).slow()).isEqualTo(Bottleneck.PROCESSOR);
         });
     }
 

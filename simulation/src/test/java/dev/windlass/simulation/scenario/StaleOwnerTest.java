@@ -1,11 +1,13 @@
 package dev.windlass.simulation.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.windlass.simulation.world.Topology;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node is paused while a window is published, and gets its old partition back in a plan that it does not hear. */
+/** A node is paused while a window is published, and wakes up without hearing that it has lost its partition. */
 class StaleOwnerTest {
     @ParameterizedTest
     @ValueSource(strings = {"results", "input"})
@@ -31,17 +33,20 @@ class StaleOwnerTest {
             s.world.sleep(10_000);
             long epoch = s.clients.status().epoch();
 
-            // It answers the directives from before it was given up, which earns it a place, but hears no new one.
+            // It answers the directives from before it was given up, but hears no new one, and so passes no trial.
             topology.cut(List.of(coordinator), stale);
             s.cluster.process(stale.getFirst()).resume();
-            s.await(
-                    "make a plan with the node",
-                    () -> s.clients.reader().status(asker).orElseThrow().epoch() > epoch);
-            if (read.equals("results")) {
-                s.clients.reader().results(asker, 1);
-            } else {
-                s.clients.reader().input(asker, 1);
+            for (int turn = 0; turn < 10; turn++) {
+                for (int node : List.of(asker, stale.getFirst())) {
+                    if (read.equals("results")) {
+                        s.clients.reader().results(node, 1);
+                    } else {
+                        s.clients.reader().input(node, 1);
+                    }
+                }
+                s.world.sleep(300);
             }
+            assertThat(s.clients.reader().status(asker).orElseThrow().epoch()).isEqualTo(epoch);
 
             topology.mend(List.of(coordinator), stale);
             s.clients.verify(2);

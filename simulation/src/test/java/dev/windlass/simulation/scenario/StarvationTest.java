@@ -106,7 +106,10 @@ class StarvationTest {
                 s.submit(window, 5);
                 s.close(window);
             } else {
-                s.clients.writer().submitAt(s.clients.watermark().now());
+                long now = s.clients.watermark().now();
+                assertThat(s.clients.writer().submitAt(now).accepts(now))
+                        .as("a timely record is accepted")
+                        .isTrue();
             }
             s.world.sleep(5_000);
         }

@@ -1,0 +1,251 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.health.Backoff;
+import dev.windlass.engine.health.Bottleneck;
+import dev.windlass.engine.health.Lack;
+import dev.windlass.engine.health.Outliers;
+import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.health.Timings;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.SlowNode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes lack {@linkplain Lack#SPEED speed}, and keeps them out until they have proved themselves.
+ *
+ * <p>A node is a <em>suspect</em> while it is one of the {@link Outliers}. Each such round adds to its score and each other
+ * round takes from it, so that a node which stalls on and off is found <em>slow</em> too, only later. A slow node has to look
+ * well for a time of probation, and then to pass a trial under load. A process that was dropped for any other reason is
+ * <em>untested</em> until it has passed the same trial, since a link that is too narrow may first show as silence.
+ */
+final class Quarantine {
+    private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
+    private static final int FIRST_PROBATION_ROUNDS = 40;
+    private static final int MAX_PROBATION_ROUNDS = 1_280;
+
+    /** A longer gap between two rounds is one pause or an outage of the metadata store, and no sign of slowness. */
+    private static final int MAX_OWN_ROUNDS_AT_ONCE = 4;
+
+    private final Roster roster;
+    private final int self;
+    private final Trials trials;
+    private final Outliers outliers = new Outliers();
+    private final Map<Integer, Case> cases = new TreeMap<>();
+    private final Backoff tolerance;
+    private final Timeout sinceLastRound;
+    private Map<Integer, Bottleneck> suspects = Map.of();
+
+    /**
+     * Begins with the nodes that the previous coordinator had found slow.
+     *
+     * @param clockInRounds the time, in units of a round's usual length
+     */
+    Quarantine(Roster roster, int self, LongSupplier clockInRounds, Trials trials, List<SlowNode> inherited) {
+        this.roster = roster;
+        this.self = self;
+        this.trials = trials;
+        this.tolerance = Lack.SPEED.newTolerance(roster::round);
+        this.sinceLastRound = Timeout.started(clockInRounds);
+        inherited.forEach(slow -> caseOf(slow.node()).open(slow.bottleneck()));
+    }
+
+    List<SlowNode> slowNodes() {
+        return cases.keySet().stream().flatMap(node -> find(node).stream()).toList();
+    }
+
+    int[] untestedNodes() {
+        return cases.keySet().stream()
+                .filter(node -> caseOf(node).isUntested())
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+
+    boolean isSlow(int node) {
+        return find(node).isPresent();
+    }
+
+    Optional<SlowNode> find(int node) {
+        return Optional.ofNullable(cases.get(node))
+                .map(known -> known.bottleneck)
+                .map(bottleneck -> new SlowNode(node, bottleneck));
+    }
+
+    /** Like {@link #find}, but a node need only look slow just now. */
+    Optional<SlowNode> suspect(int node) {
+        return find(node).or(() -> Optional.ofNullable(suspects.get(node)).map(found -> new SlowNode(node, found)));
+    }
+
+    /**
+     * Returns the nodes that lack speed in this round: those that are slow, suspects or untested.
+     *
+     * @param excused the nodes that have a reason to look slow
+     */
+    Set<Integer> startRound(Map<Integer, Timings> live, Set<Integer> excused) {
+        cases.keySet().removeIf(node -> !roster.lineup().contains(node));
+        suspects = outliers.review(live);
+        releaseAllIfNeeded();
+        for (int node : roster.nodes().toArray()) {
+            Case known = caseOf(node);
+            Timings own = live.get(node);
+            // A trial may itself make a node a suspect.
+            if (own == null || (isSlow(node) && suspects.containsKey(node) && known.trial == null)) {
+                known.noteDoubt();
+            } else if (known.awaitsTrial()) {
+                holdTrial(node, known, own, live.keySet());
+            }
+            if (own != null && !isSlow(node)) {
+                keepScore(
+                        node,
+                        known,
+                        !excused.contains(node) && suspects.containsKey(node) && canSpare(node, live.keySet()));
+            }
+        }
+        sinceLastRound.restart();
+        return live.keySet().stream()
+                .filter(node -> suspect(node).isPresent() || caseOf(node).isUntested())
+                .collect(Collectors.toSet());
+    }
+
+    void noteDropped(Plan.Member member) {
+        caseOf(member.node()).dropped = member;
+    }
+
+    /** A coordinator that is slow makes few rounds and finds all others late, and neither may count in its own favour. */
+    private void keepScore(int node, Case known, boolean looksSlow) {
+        long rounds = node == self ? Math.min(sinceLastRound.elapsed(), MAX_OWN_ROUNDS_AT_ONCE) : 1;
+        known.score = Math.max(0, known.score + (looksSlow ? rounds : -rounds));
+        long limit = tolerance.next() * (node == self ? 1 : roster.patience().factor());
+        if (looksSlow && known.score > limit) {
+            findSlow(suspect(node).orElseThrow());
+        }
+    }
+
+    private void holdTrial(int node, Case known, Timings own, Set<Integer> live) {
+        if (known.trial == null) {
+            known.trial = trials.start(node, healthyNodeBeside(node));
+        } else if (known.trial.isDone()) {
+            OptionalInt failure = known.trial.join();
+            known.trial = null;
+            if (failure.isPresent() && isSlow(node)) {
+                known.noteDoubt();
+            } else if (failure.isPresent() && canSpare(node, live)) {
+                findSlow(new SlowNode(node, own.explain(failure.getAsInt())));
+            } else {
+                release(node, known);
+            }
+        }
+    }
+
+    /** The others must carry the load. And if many nodes look slow, that is more likely the load than the machines. */
+    private boolean canSpare(int node, Set<Integer> live) {
+        long others = live.stream()
+                .filter(other -> other != node && suspect(other).isPresent())
+                .count();
+        return others < Math.min((live.size() - 1) / 2, Math.ceilDiv(live.size(), 4));
+    }
+
+    private int healthyNodeBeside(int candidate) {
+        return roster.nodes()
+                .filter(node -> node != candidate && node != self)
+                .filter(node -> roster.health(node).state().getsWork())
+                .findFirst()
+                .orElse(self);
+    }
+
+    private void findSlow(SlowNode slow) {
+        caseOf(slow.node()).open(slow.bottleneck());
+        caseOf(slow.node()).sinceFound.restart();
+        LOG.warn("{}. It gets no work and sends its clients elsewhere until it is fast again", slow.inWords());
+    }
+
+    private void release(int node, Case known) {
+        if (known.bottleneck != null) {
+            LOG.info("Node {} no longer counts as slow", node);
+            // Its work may have been the cause, and would then have the nodes that take it over dropped in turn.
+            if (known.wasFastOnceIdle()) {
+                tolerance.fail();
+            }
+        }
+        known.bottleneck = null;
+        known.dropped = null;
+        known.trial = null;
+        known.score = 0;
+    }
+
+    /** Other failures can leave so few nodes that a slow one is better than none. */
+    private void releaseAllIfNeeded() {
+        int[] up = roster.nodes().filter(node -> !roster.isDown(node)).toArray();
+        if (roster.hearsMajorityOfVoters()
+                && 2 * Arrays.stream(up).filter(this::isSlow).count() >= up.length) {
+            cases.forEach(this::release);
+        }
+    }
+
+    private Case caseOf(int node) {
+        return cases.computeIfAbsent(node, _ -> new Case());
+    }
+
+    /** What is held against one node. */
+    private final class Case {
+        private final Backoff probations =
+                new Backoff(roster::round, FIRST_PROBATION_ROUNDS, MAX_PROBATION_ROUNDS, 2 * MAX_PROBATION_ROUNDS);
+        private final Timeout sinceDoubt = new Timeout(roster::round);
+        private long probationRounds;
+
+        /** Runs only if this coordinator has found the node slow. */
+        final Timeout sinceFound = new Timeout(roster::round);
+
+        long score;
+
+        /** Present while the node is slow. */
+        @Nullable
+        Bottleneck bottleneck;
+
+        /** Its process that was dropped, and has passed no trial since. */
+        Plan.@Nullable Member dropped;
+
+        @Nullable
+        CompletableFuture<OptionalInt> trial;
+
+        void open(Bottleneck found) {
+            bottleneck = found;
+            probationRounds = probations.fail();
+            noteDoubt();
+        }
+
+        /** Starts the probation again. The outcome of a trial that a silence has interrupted would say nothing. */
+        void noteDoubt() {
+            sinceDoubt.restart();
+            if (trial != null) {
+                trial.cancel(false);
+                trial = null;
+            }
+        }
+
+        boolean isUntested() {
+            return dropped != null && roster.isLive(dropped);
+        }
+
+        boolean awaitsTrial() {
+            return bottleneck == null ? isUntested() : sinceDoubt.hasReached(probationRounds);
+        }
+
+        /** A node that is found slow a second time is to blame itself. */
+        boolean wasFastOnceIdle() {
+            return probationRounds == FIRST_PROBATION_ROUNDS
+                    && sinceFound.isWithin(sinceDoubt.elapsed() + Lack.SPEED.firstRounds());
+        }
+    }
+}

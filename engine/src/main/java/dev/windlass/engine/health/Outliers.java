@@ -1,0 +1,67 @@
+package dev.windlass.engine.health;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the nodes that are far slower than the others, from all nodes' {@link Timings}.
+ *
+ * <p>A node's delay is what most of its watchers see, so a slow watcher or one bad link makes nobody else look slow. It is
+ * compared with the worst that a typical node has lately shown. So a load that strikes the nodes in turn raises the bar
+ * just as one on all of them does.
+ */
+public final class Outliers {
+    private static final int FACTOR = 5;
+
+    /** A few time slices or seeks are not worth a failover, however fast the other nodes are. */
+    private static final int MARGIN_MILLIS = 50;
+
+    /** Halves a node's worst delay in about 35 rounds. */
+    private static final double KEPT_PER_ROUND = 0.98;
+
+    private static final int MIN_WATCHERS = 2;
+
+    private final Map<Integer, Double> worstMillis = new HashMap<>();
+
+    /** Tells whether a delay is that of a slow node, where a healthy one has the usual delay. */
+    public static boolean isFarSlower(double millis, double usualMillis) {
+        return millis > MARGIN_MILLIS + FACTOR * usualMillis;
+    }
+
+    /** Takes in one round's timings of the nodes that answer, and returns those that stand out. */
+    public Map<Integer, Bottleneck> review(Map<Integer, Timings> timings) {
+        Map<Integer, List<Integer>> seen = new HashMap<>();
+        timings.values().stream()
+                .flatMap(watcher -> watcher.peers().stream())
+                .forEach(peer -> seen.computeIfAbsent(peer.node(), _ -> new ArrayList<>())
+                        .add(peer.millis()));
+        Map<Integer, Integer> seenMillis = new HashMap<>();
+        worstMillis.keySet().retainAll(timings.keySet());
+        timings.forEach((node, own) -> {
+            List<Integer> watched = seen.getOrDefault(node, List.of());
+            int millis = watched.size() < MIN_WATCHERS ? 0 : lowerMedian(watched);
+            seenMillis.put(node, millis);
+            worstMillis.put(
+                    node,
+                    Math.max(millis + own.processorMillis(), KEPT_PER_ROUND * worstMillis.getOrDefault(node, 0.0)));
+        });
+
+        double usualMillis = timings.isEmpty() ? 0 : lowerMedian(List.copyOf(worstMillis.values()));
+        Map<Integer, Bottleneck> outliers = new TreeMap<>();
+        timings.forEach((node, own) -> {
+            int millis = seenMillis.getOrDefault(node, 0);
+            if (isFarSlower(millis + own.processorMillis(), usualMillis)) {
+                outliers.put(node, own.explain(millis));
+            }
+        });
+        return outliers;
+    }
+
+    /** Returns the largest value that more than half of them reach. */
+    public static <T extends Comparable<T>> T lowerMedian(List<T> values) {
+        return values.stream().sorted().toList().get((values.size() - 1) / 2);
+    }
+}

@@ -1,0 +1,24 @@
+package dev.windlass.engine.health;
+
+import java.util.List;
+
+/**
+ * What one node has measured in the last few seconds, with work that is the same on every node.
+ *
+ * @param peers the nodes that it watches
+ * @param processorMillis how long it has itself mostly taken to wake up and do a fixed computation
+ * @param highProcessorMillis a time that it has needed for this more than once
+ * @param highDiskMillis a time that its own disk has needed more than once to sync a small write
+ */
+public record Timings(List<Peer> peers, int processorMillis, int highProcessorMillis, int highDiskMillis) {
+    /** The mean time that a node has taken to sync a small write for this one, with the way there and back. */
+    public record Peer(int node, int millis) {}
+
+    /** Says why this node's peers wait so long for it. What the node cannot see for itself is put down to its network. */
+    public Bottleneck explain(int seenMillis) {
+        if (4 * Math.max(highProcessorMillis, highDiskMillis) < seenMillis) {
+            return Bottleneck.NETWORK;
+        }
+        return highDiskMillis > highProcessorMillis ? Bottleneck.DISK : Bottleneck.PROCESSOR;
+    }
+}

@@ -1,0 +1,45 @@
+package dev.windlass.engine.protocol;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.Network;
+import dev.windlass.engine.wire.Request;
+
+/**
+ * Asks a node to sync some bytes to its disk and send them back, as a copy of a ledger does with an entry. That takes no
+ * turn among its fibers and no place in any queue of the engine, so the time tells how fast the machine is, and not how much
+ * of the job it has to do.
+ */
+public record Probe(byte[] padding) implements Request<Probe.Answer> {
+    /** Nothing that is timed counts for more, so that one long wait does not outweigh many short ones. */
+    public static final int LIMIT_MILLIS = 1_000;
+
+    /** The same bytes. */
+    public record Answer(byte[] padding) {}
+
+    /** Answers probes from now on. */
+    public static void serveOn(NodeContext node) {
+        node.rpc()
+                .serveAside(
+                        Probe.class,
+                        probe -> node.platform()
+                                .disk()
+                                .probe(probe.padding.length)
+                                .thenApply(_ -> new Answer(probe.padding)));
+    }
+
+    /** Returns how long another node takes to answer a probe of that size. */
+    public static int time(NodeContext node, int other, int bytes) {
+        long start = node.fibers().now();
+        try {
+            node.rpc().call(other, new Probe(new byte[bytes]), LIMIT_MILLIS, () -> true);
+            return (int) Math.min(node.fibers().now() - start, LIMIT_MILLIS);
+        } catch (EngineException e) {
+            return LIMIT_MILLIS;
+        }
+    }
+
+    @Override
+    public Network.Lane lane() {
+        return padding.length == 0 ? Network.Lane.CONTROL : Network.Lane.BULK;
+    }
+}

@@ -1,0 +1,155 @@
+package dev.windlass.engine.worker;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.health.Outliers;
+import dev.windlass.engine.health.Timings;
+import dev.windlass.engine.platform.Scheduler;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Probe;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Measures this node's {@link Timings}. It {@linkplain Probe probes} the next few nodes after this one, so that every node
+ * has that many watchers at a cost that does not grow with the cluster.
+ */
+final class Watcher {
+    private static final int PEERS = 4;
+    private static final int PEER_SAMPLES = 4;
+    private static final int OWN_SAMPLES = 6;
+
+    /** Everything is measured about this often. */
+    private static final long INTERVAL_MILLIS = 1_000;
+
+    private final NodeContext node;
+    private final Fibers fibers;
+    private final Scheduler scheduler;
+    private final Map<Integer, Samples> peers = new TreeMap<>();
+    private final Samples processor = new Samples(OWN_SAMPLES);
+    private final Samples disk = new Samples(OWN_SAMPLES);
+    private int[] downNodes = {};
+
+    Watcher(NodeContext node) {
+        this.node = node;
+        this.fibers = node.fibers();
+        this.scheduler = node.platform().scheduler();
+        Probe.serveOn(node);
+        fibers.spawn(this::probePeers);
+        fibers.spawn(this::timeOwnMachine);
+    }
+
+    /** A node that is down is forgotten, so that its silence does not count as slowness when it returns. */
+    void noteDown(int[] nodes) {
+        downNodes = nodes;
+        Arrays.stream(nodes).forEach(peers::remove);
+    }
+
+    /** A peer's mean also shows one that stalls only now and then. This node's own figures leave a single pause out. */
+    Timings timings() {
+        return new Timings(
+                peers.entrySet().stream()
+                        .map(peer ->
+                                new Timings.Peer(peer.getKey(), peer.getValue().mean()))
+                        .toList(),
+                processor.median(),
+                processor.secondLongest(),
+                disk.secondLongest());
+    }
+
+    private void probePeers() {
+        node.view().changed().await(() -> node.view().term() > 0);
+        while (true) {
+            List<Integer> watched = nextNodes();
+            peers.keySet().retainAll(watched);
+            watched.forEach(peer -> peers.putIfAbsent(peer, new Samples(PEER_SAMPLES)));
+            for (int turn = 0; turn < PEERS; turn++) {
+                fibers.sleep(about(INTERVAL_MILLIS / PEERS));
+                if (turn < watched.size() && peers.containsKey(watched.get(turn))) {
+                    int peer = watched.get(turn);
+                    Samples samples = Objects.requireNonNull(peers.get(peer));
+                    fibers.spawn(() -> probe(peer, samples));
+                }
+            }
+        }
+    }
+
+    private List<Integer> nextNodes() {
+        return node.lineup()
+                .nodes()
+                .filter(other -> other != node.id() && Arrays.binarySearch(downNodes, other) < 0)
+                .boxed()
+                .sorted(Comparator.comparing(other -> other < node.id()))
+                .limit(PEERS)
+                .toList();
+    }
+
+    /** The time to wake up counts too, since a process that runs only now and then is fast whenever it does. */
+    private void timeOwnMachine() {
+        while (true) {
+            long pauseMillis = about(INTERVAL_MILLIS);
+            long dueAt = fibers.now() + pauseMillis;
+            CompletableFuture<Void> work = scheduler.timer(pauseMillis).thenCompose(_ -> scheduler.doStandardWork());
+            IntSupplier workMillis = stopwatch(dueAt, work);
+            fibers.await(work);
+            processor.add(workMillis);
+            disk.add(stopwatch(fibers.now(), node.platform().disk().probe(0)));
+        }
+    }
+
+    private void probe(int peer, Samples samples) {
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        samples.add(stopwatch(fibers.now(), ended));
+        Probe.time(node, peer, 0);
+        ended.complete(null);
+    }
+
+    /** The clock is read on the thread that ends the work, so that a wait for the fibers' turn is left out. */
+    private IntSupplier stopwatch(long start, CompletableFuture<Void> work) {
+        CompletableFuture<Long> end = work.thenApply(_ -> fibers.now());
+        return () -> Math.clamp(end.getNow(fibers.now()) - start, 0, Probe.LIMIT_MILLIS);
+    }
+
+    /** A fixed rhythm could keep step with a process that is stopped at intervals, and never meet a stop. */
+    private long about(long millis) {
+        return scheduler.random().nextLong(millis / 2, millis * 3 / 2);
+    }
+
+    /** The last few times of one measurement. One that is still going on counts with its time so far. */
+    private static final class Samples {
+        private final List<IntSupplier> recent;
+
+        Samples(int count) {
+            recent = new ArrayList<>(Collections.nCopies(count, () -> 0));
+        }
+
+        void add(IntSupplier latest) {
+            recent.removeFirst();
+            recent.add(latest);
+        }
+
+        int mean() {
+            return millis().sum() / recent.size();
+        }
+
+        int secondLongest() {
+            return millis().sorted().toArray()[recent.size() - 2];
+        }
+
+        int median() {
+            return Outliers.lowerMedian(millis().boxed().toList());
+        }
+
+        private IntStream millis() {
+            return recent.stream().mapToInt(IntSupplier::getAsInt);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package dev.windlass.engine.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OutliersTest {
+    private static final int NODES = 5;
+
+    private final Outliers outliers = new Outliers();
+
+    @Test
+    void aNodeThatIsSlowForAllItsPeersStandsOutThoughItFindsThemSlowToo() {
+        assertThat(review((watcher, node) -> watcher == 3 || node == 3 ? 300 : 2))
+                .containsExactly(entry(3, Bottleneck.NETWORK));
+    }
+
+    @Test
+    void twoSlowNodesDoNotHideEachOtherNorBlameAThird() {
+        assertThat(review((watcher, node) -> watcher >= 3 || node >= 3 ? 300 : 2))
+                .containsOnlyKeys(3, 4);
+    }
+
+    @Test
+    void oneBadLinkMakesNeitherEndSlow() {
+        assertThat(review((watcher, node) -> watcher + node == 1 ? 1_000 : 2)).isEmpty();
+    }
+
+    @Test
+    void aFewMillisecondsDoNotCountHoweverFastTheOthersAre() {
+        assertThat(review((_, node) -> node == 0 ? 50 : 0)).isEmpty();
+    }
+
+    @Test
+    void aLoadOnAllNodesRaisesTheBar() {
+        assertThat(review((_, node) -> node == 0 ? 550 : 100)).isEmpty();
+        assertThat(review((_, node) -> node == 0 ? 551 : 100)).containsOnlyKeys(0);
+    }
+
+    @Test
+    void aLoadThatStrikesTheNodesInTurnRaisesItTooUntilItIsForgotten() {
+        review((_, node) -> node == 1 ? 500 : 2);
+        review((_, node) -> node == 2 ? 500 : 2);
+
+        assertThat(review((_, node) -> node == 0 ? 500 : 2)).isEmpty();
+        IntStream.range(0, 120).forEach(_ -> review((_, _) -> 2));
+        assertThat(review((_, node) -> node == 0 ? 500 : 2)).containsOnlyKeys(0);
+    }
+
+    @Test
+    void aProcessorThatAnswersAtOnceButComputesSlowlyStandsOut() {
+        Timings fast = new Timings(List.of(), 4, 5, 1);
+
+        assertThat(outliers.review(Map.of(0, fast, 1, new Timings(List.of(), 80, 90, 1), 2, fast)))
+                .containsExactly(entry(1, Bottleneck.PROCESSOR));
+    }
+
+    @Test
+    void whatANodeSeesOfItselfNamesTheBottleneck() {
+        assertThat(new Timings(List.of(), 5, 20, 3).explain(300)).isEqualTo(Bottleneck.NETWORK);
+        assertThat(new Timings(List.of(), 5, 20, 250).explain(300)).isEqualTo(Bottleneck.DISK);
+        assertThat(new Timings(List.of(), 90, 600, 3).explain(300)).isEqualTo(Bottleneck.PROCESSOR);
+    }
+
+    /** Has every node watch all others, and see the delay that the function gives for a watcher and a node. */
+    private Map<Integer, Bottleneck> review(IntBinaryOperator millis) {
+        return outliers.review(IntStream.range(0, NODES)
+                .boxed()
+                .collect(Collectors.toMap(
+                        watcher -> watcher,
+                        watcher -> new Timings(
+                                IntStream.range(0, NODES)
+                                        .filter(node -> node != watcher)
+                                        .mapToObj(node -> new Timings.Peer(node, millis.applyAsInt(watcher, node)))
+                                        .toList(),
+                                0,
+                                0,
+                                0))));
+    }
+}
