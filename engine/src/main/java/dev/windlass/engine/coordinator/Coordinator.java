@@ -311,14 +311,17 @@ final class Coordinator {
         }
     }
 
-    /** Before the first plan there is no ingest, and so nothing that it could delay. */
+    /** A cluster that has never had a plan keeps open only the windows in which it may just have refused a client. */
     private Control withClosings(Control control) {
         Watermark watermark = control.watermark();
         if (watermark.clock() == ClockMode.MANUAL || !roster.hearsMajorityOfVoters()) {
             return control;
         }
         if (control.plan().epoch() == 0) {
-            long below = WindowCloser.dueBelow(control, node.settings(), clusterTime());
+            long refusingMillis = roster.live(node.id())
+                    .map(report -> Math.min(report.input().delayed().watchedMillis(), Absence.LIMIT_MILLIS))
+                    .orElse(0L);
+            long below = WindowCloser.dueBelow(control, node.settings(), clusterTime() - refusingMillis);
             return below > watermark.firstOpen()
                     ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, clusterTime()))
                     : control;

@@ -30,6 +30,7 @@ final class Caller {
     private final Set<Integer> silentNodes = new HashSet<>();
     private Set<Integer> unlisted = Set.of();
     private boolean isSlowest;
+    private boolean avoidsSilentNodes;
     private boolean retriesAtRandom;
     private int retryAfterMillis;
     private int refusals;
@@ -44,6 +45,7 @@ final class Caller {
     static Caller slowest(Cluster cluster) {
         Caller caller = new Caller(cluster);
         caller.isSlowest = true;
+        caller.avoidSilentNodes();
         caller.retryAfter(SLOWEST_RETRY_MILLIS);
         return caller;
     }
@@ -72,7 +74,7 @@ final class Caller {
         process.whileConnected(
                 () -> world.await(answer, isSlowest ? SLOWEST_PATIENCE_MILLIS : PATIENCE_MILLIS),
                 () -> answer.complete(Optional.empty()));
-        if (!answer.isDone() && isSlowest) {
+        if (!answer.isDone() && avoidsSilentNodes) {
             silentNodes.add(node);
         }
         return answer.getNow(Optional.empty());
@@ -85,6 +87,10 @@ final class Caller {
 
     void leaveOut(Set<Integer> nodes) {
         unlisted = nodes;
+    }
+
+    void avoidSilentNodes() {
+        avoidsSilentNodes = true;
     }
 
     void retryAtRandom() {

@@ -45,6 +45,11 @@ public final class Clients {
         caller.retryAtRandom();
     }
 
+    /** Has all calls avoid a node on which one has timed out, until it runs again. */
+    public void avoidSilentNodes() {
+        caller.avoidSilentNodes();
+    }
+
     /** Has a call that gets no answer wait at least this long before it is made again. */
     public void retryAfter(int millis) {
         caller.retryAfter(millis);

@@ -172,6 +172,8 @@ class DelayedBatchesTest {
     void aQueueFromAnOutageThatRunsIntoAPausedNodeIsNotLate(int seed) {
         Scenario s = onWallClock(seed);
         s.run(() -> {
+            // The pause outlasts the 10 s for which windows wait, so from then on it is for the client to stay away.
+            s.clients.avoidSilentNodes();
             s.world.after(2_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 15_000)));
             s.world.after(17_500_000, () -> s.cluster.process(2).pause());
             s.world.after(35_000_000, () -> s.cluster.process(2).resume());

@@ -38,6 +38,10 @@ class NeverLateTest {
     private long end;
     private long due;
     private long epochAtStrike;
+
+    /** A request may time out in a healthy node first, and come back from the silent one after the wait for that has ended. */
+    private long promisedUntil = Long.MAX_VALUE;
+
     private int late;
 
     /** What befalls a node for good, and how long after it was sent a request that meets the node may come back. */
@@ -74,6 +78,7 @@ class NeverLateTest {
     void whatIsSentInTheGraceOutlastsAFailure(Failure failure, int beforeDueMillis, boolean ofCoordinator) {
         run(() -> {
             strike(failure, due - beforeDueMillis, ofCoordinator);
+            promisedUntil = failure == Failure.CRASH ? Long.MAX_VALUE : now() + SILENCE_MILLIS;
             sleepUntil(Math.min(due - 20, now() + SILENCE_MILLIS - failure.retryMillis));
             IntStream.range(0, 20).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
 
@@ -91,7 +96,13 @@ class NeverLateTest {
 
             long downMillis = millisUntilIngestIsBack();
 
-            assertThat(lagMillis()).isLessThan(Math.max(failure.retryMillis, downMillis) + 600);
+            // Clients that have timed out meanwhile may meet the silent node only with their retry.
+            boolean timedOut = failure != Failure.CRASH && downMillis > 3_500;
+            assertThat(lagMillis())
+                    .isLessThan(
+                            timedOut
+                                    ? 10_000
+                                    : Math.max(failure.retryMillis, downMillis + leaseOf(ofCoordinator)) + 600);
         });
     }
 
@@ -115,8 +126,11 @@ class NeverLateTest {
 
             WindowSummary summary = s.cluster.engine(s.nodes - 1).summary(window, Duration.ZERO);
             assertThat(summary.publishedAt() - due)
-                    .isBetween(Math.min(2_000L, SILENCE_MILLIS - beforeDueMillis), Math.max(2_000, downMillis) + 600);
-            assertThat(summary.publishedAt() - due - summary.retryWaitMillis()).isBetween(0L, downMillis + 600);
+                    .isBetween(
+                            Math.min(2_000L, SILENCE_MILLIS - beforeDueMillis),
+                            Math.max(2_000, downMillis + leaseOf(ofCoordinator)) + 600);
+            assertThat(summary.publishedAt() - due - summary.retryWaitMillis())
+                    .isBetween(0L, downMillis + leaseOf(ofCoordinator) + 600);
         });
     }
 
@@ -129,6 +143,17 @@ class NeverLateTest {
             IntStream.range(0, 30).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
             sleepUntil(due + 600);
             s.cluster.process(3).pause();
+
+            assertNoneIsLate();
+        });
+    }
+
+    @Test
+    void whatANewClusterRefusesWhileItWaitsForANodeIsNotLate() {
+        s.clock = ClockMode.WALL;
+        s.runFromTheStart(() -> {
+            s.cluster.crash(4);
+            send(s.clients.newSlowestWriter(), now());
 
             assertNoneIsLate();
         });
@@ -160,8 +185,10 @@ class NeverLateTest {
             // Clients retry once more if ingest has had to wait for the nodes to return.
             long retryMillis = Failure.CRASH.retryMillis;
             assertThat(lagMillis())
-                    .isLessThan(
-                            (downMillis < 20_000 ? Math.max(retryMillis, downMillis) : downMillis + retryMillis) + 600);
+                    .isLessThan((downMillis < 20_000
+                                    ? Math.max(retryMillis, downMillis + leaseOf(true))
+                                    : downMillis + retryMillis)
+                            + 600);
         });
     }
 
@@ -188,7 +215,9 @@ class NeverLateTest {
                 Writer writer = s.clients.newSlowestWriter();
                 for (long time = start; time < start + 75_000; time += 500) {
                     sleepUntil(Math.max(time, now() + 300));
-                    late += writer.submitAt(time).accepts(time) ? 0 : 1;
+                    if (!writer.submitAt(time).accepts(time)) {
+                        late++;
+                    }
                 }
             }));
             while (now() < start + 75_000) {
@@ -243,6 +272,11 @@ class NeverLateTest {
         failure.strike.accept(s, victim);
     }
 
+    /** A new coordinator publishes nothing until the old one's lease has run out. */
+    private static long leaseOf(boolean ofCoordinator) {
+        return ofCoordinator ? 1_500 : 0;
+    }
+
     /** Two nodes may hold two of a ledger's three copies, and then the cluster waits for one of them. */
     private void restartAllLater() {
         s.world.after(
@@ -269,7 +303,11 @@ class NeverLateTest {
     }
 
     private void send(Writer writer, long time) {
-        senders.add(s.world.fork(() -> late += writer.submitAt(time).accepts(time) ? 0 : 1));
+        senders.add(s.world.fork(() -> {
+            if (!writer.submitAt(time).accepts(time) && now() < promisedUntil) {
+                late++;
+            }
+        }));
     }
 
     /** Waits until the last node, which no failure here strikes, shows the window. */

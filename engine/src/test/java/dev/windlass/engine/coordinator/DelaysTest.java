@@ -1,0 +1,96 @@
+package dev.windlass.engine.coordinator;
+
+import static dev.windlass.engine.coordinator.Absence.NEVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** The window here ends at 60,000 and is due at 65,000. */
+class DelaysTest {
+    private static final long WINDOW = 7;
+
+    private final Delays delays = none();
+
+    @Test
+    void outagesDoNotCountAsTimeInWhichIngestWasUp() {
+        delays.noteOutage(1_000, 2_000);
+        delays.noteOutage(5_000, 6_000);
+        delays.noteOutage(5_500, 8_000);
+
+        assertThat(delays.upSince(9_000, 1_000)).isEqualTo(8_000);
+        assertThat(delays.upSince(9_000, 2_000)).isEqualTo(4_000);
+        assertThat(delays.upSince(9_000, 4_500)).isEqualTo(500);
+    }
+
+    @Test
+    void onlyARefusedClientPortSparesTheTimeOut() {
+        Absence absence = new Absence(3, 64_000, NEVER, NEVER);
+        delays.noteAbsence(absence);
+        assertThat(lastArrival()).isEqualTo(71_250);
+
+        delays.noteAbsence(absence.withRefusedAt(64_100));
+        assertThat(lastArrival()).isEqualTo(67_250);
+
+        delays.noteAbsence(absence.withRefusedAt(66_000));
+        assertThat(lastArrival()).isEqualTo(68_250);
+    }
+
+    @Test
+    void aQueueMovesTheWaitOnButNotPastTheLimits() {
+        delays.noteAbsence(new Absence(3, 63_000, NEVER, NEVER));
+        delays.noteSighting(WINDOW + 1, 66_000);
+        assertThat(lastArrival()).isEqualTo(71_250);
+
+        delays.noteSighting(WINDOW, 66_000);
+        assertThat(lastArrival()).isEqualTo(72_250);
+
+        delays.noteSighting(WINDOW, 70_000);
+        assertThat(lastArrival()).isEqualTo(73_000);
+    }
+
+    @Test
+    void shortPausesOfOneNodeAfterAnotherDoNotAddUp() {
+        for (int node = 0; node < 20; node++) {
+            long from = 64_500 + 900L * node;
+            delays.noteAbsence(new Absence(node, from, NEVER, NEVER).endedAt(from + 1_000, 1_000));
+        }
+
+        assertThat(lastArrival()).isEqualTo(66_500);
+    }
+
+    @Test
+    void aSuccessorWaitsAsLongAndNoLaterWindowIsReadySooner() {
+        Random random = new Random(1);
+        for (int run = 0; run < 2_000; run++) {
+            Delays drawn = none();
+            for (int node = 0; node < random.nextInt(5); node++) {
+                long from = random.nextLong(30_000);
+                Absence absence = new Absence(node, from, random.nextBoolean() ? NEVER : from + 300, NEVER);
+                long away = random.nextLong(400, 12_000);
+                drawn.noteAbsence(random.nextBoolean() ? absence : absence.endedAt(from + away, away));
+                drawn.noteSighting(random.nextInt(30), random.nextLong(30_000));
+            }
+            Delays inherited = new Delays(drawn.save(30_000, 0));
+            long grace = random.nextLong(6_000);
+            long earlier = Long.MIN_VALUE;
+            for (long window = 0; window < 30; window++) {
+                long end = 1_000 * (window + 1);
+                long arrival = Math.max(end + grace, drawn.lastArrival(window, end, end + grace, 30_000));
+                assertThat(arrival)
+                        .isGreaterThanOrEqualTo(earlier)
+                        .isEqualTo(Math.max(end + grace, inherited.lastArrival(window, end, end + grace, 30_000)));
+                earlier = arrival;
+            }
+        }
+    }
+
+    private long lastArrival() {
+        return delays.lastArrival(WINDOW, 60_000, 65_000, 65_000);
+    }
+
+    private static Delays none() {
+        return new Delays(new Delays.Saved(0, 0, List.of(), List.of(), List.of(), 0));
+    }
+}
