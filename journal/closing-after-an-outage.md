@@ -1,5 +1,8 @@
 # When a window may close on the wall clock
 
+This is the design up to `d7ed311`. Its handling of refusals and of room still holds. [Closing by one record of delays](closing-by-delays.md) has replaced
+its rules for silent nodes, outages and queues.
+
 ## Problem
 
 An outage of ours must not make a client's links late, but every second that a window is kept open counts as lag.

@@ -1,0 +1,86 @@
+# Closing by one record of delays
+
+## Problem
+
+The promise became exact: a link that is sent, or queued behind one that was sent, before its window is due is never late through a failure or a
+refusal. The client gives up after 4 s, retries within 2 s, and avoids a silent node. The [earlier design](closing-after-an-outage.md) was a list of cases, each
+tuned for lag, and a new coordinator inherited one number from it.
+
+Our simulated clients had hidden the gaps, since they gave up after 3 s and retried within 0.4 s. We wrote one that is as slow as the promise allows, and had it send 20 batches
+in the grace while a node crashed, paused, lost power or refused only its peers. At `d7ed311` all 24 of those cases failed: 12 had late links, and the others took over 10 s. One sender
+that went on sending old links after a crash held a window for over 60 s.
+
+## The mechanism
+
+A window has an age, which is the time since its end in which ingest was up. Three things compare with it: the grace, the time for which queues are waited for, and the bound.
+
+For each due window there is a last moment at which a request that is owed it may have been sent. That is the moment at which it is due, or the last one at which a
+node reported a delayed batch for it. Each absent node moves that moment on by one detour, of 2.25 s if its client port refuses and otherwise of 6.25 s. Then
+every node that is present confirms that it has dealt with what had arrived. Outages, absences and sightings are one record, which is saved with the lease.
+
+| Option | Against it |
+|---|---|
+| Each owner logs how far its input is complete, and a window closes at the minimum, as in timely | What delays a window is in clients and in the nodes that they called, and an owner sees neither. A silent node's frontier would still have to be guessed. It also costs a write for each partition. Not built. |
+| A silent node holds all open windows for the whole 10 s | A pause just before the close costs 10 s and the time to publish, although the last timely request is back after 6 s. Not built. |
+| A crash holds windows for 2 s from the crash | It keeps the second of lag that a crash used to cost. But a client that finds the port closed just before the window is due may also take 2 s. Not built. The worst case over all moments of a crash is the same 2.3 s. |
+| One detour after the last moment of sending | Chosen. |
+
+The old rule let a window wait 5 s past its end for a minute after any death. That is gone, and it is now for the client to avoid a node that has been silent for 10 s.
+
+## Queues and stragglers
+
+A queue that drains and a sender that is behind by its own fault look the same. The old test was a share of 5% of all input, which passed over a small
+client's queue in a busy cluster, and was reset at the first close on time. Now a batch counts as part of a queue if its median link is over a second old, so stragglers among fresh links never do.
+And a queue is waited for only as long as the cluster has delayed its clients, since one that is served in order cannot be further behind than that. This credit runs down
+at a tenth of the clock's rate. Without that, a sender that is always 30 s behind would set the lag for good after one failure.
+
+We first gave a new cluster the full credit, because it had never been up. The test of such a sender caught that.
+
+## Wrong guesses
+
+- **A node that a new coordinator has not heard yet was absent.** It was only not asked. Waiting as long again after its first report made a slow change of coordinator cost up
+  to 5.9 s in simulation. The time after a return now counts rounds, which stand still while nobody asks.
+- **The coordinator can try the client port.** It cannot while it waits for the metadata store, whose leader may be the very node that crashed. Every voter now tries at once.
+- **A predecessor's last sign of life is its last write.** That is up to half a second early, and cost a late link in 6 of 26 seeds. The successor uses the last directive that it heard.
+- **One number can say what is pending in a node.** Calls for later windows then held earlier ones, and a queue that had drained in a minute no longer did. Nodes report the oldest call for each due window.
+- **A node that has reported since the window was due holds nothing for it.** A call may be waiting in it for an owner. This one we found by reading.
+
+## Clocks
+
+After a pause of all nodes, reports and directives from before it were read as news, and the time went back by the length of the pause. An old message can only make the time seem
+earlier, which is harmless for closing and wrong for `future`. So that verdict now uses the latest time that is believable.
+
+The same class guards against a wall clock that jumps. Each node applies it to its own clock, where no message delay can be mistaken for a jump. Applying it to the coordinator's median
+would have taken one stale first sample for the truth, and the right time for a jump. Five minutes is a judgement: following a wrong clock expires history, and doubting a right one only costs lag.
+
+## Clients
+
+The Java client's time-out used to double, and that was also what let large batches through a slow line. So the 4 s now run from the last piece that the connection took.
+
+An automatic hold needs the times in a batch. A hold at the first open window would need none, but it could not move, and a full cluster gets room only when a window closes. The client reads the
+times from the body, and only once a batch has waited for 4 s.
+
+## A verdict of an earlier release
+
+The reply to a retry is worked out from the body again, by today's rules and today's job. Storing every reply would cost a list for each key. A verdict now keeps a hash of which links were
+invalid, and a retry that finds others is refused. Verdicts of 0.2.0 have none. Refusing them all would stop a Kafka source that repeats its last batches after the upgrade, so they are
+repeated for bodies that use nothing whose rules have changed.
+
+## Measured
+
+Five local nodes of 700 MB on four cores of a shared machine, with 10 s windows, 5 s of grace and no other load. Each figure is one run. In the last four rows, 100 clients each send one link
+for the window, with a time-out of 4 s and 1.9 s before each retry. No link was late in either build, so the late links above were seen only in simulation.
+
+| Fault, and seconds after the window's end | Links sent at | Lag at `d7ed311` | Lag now | Of that, waiting for retries |
+|---|---|---|---|---|
+| worker killed, 4 | | 0.8 s | 2.3 s | 2.3 s |
+| coordinator killed, 4 | | 1.1 s | 2.3 s | 1.5 s |
+| worker paused, 4 | | 1.9 s | 6.3 s | 5.7 s |
+| coordinator paused, 4 | | 2.8 s | 6.3 s | 3.6 s |
+| worker killed, 1 | 4.8 | 8.2 s | 5.6 s | 4.7 s |
+| coordinator killed, 4 | 4.8 | 8.1 s | 5.4 s | 4.4 s |
+| worker paused, 0.5 | 4 | 13.4 s | 8.2 s | 7.6 s |
+| worker paused, 4.5 | 4.8 | 12.0 s | 9.5 s | 8.1 s |
+
+So a failure that delays nothing costs more than it did, and one that does costs less. The code did not shrink: it went from 579 lines to about 940, with the trying of ports, the saved record and the
+measuring of the wait.
