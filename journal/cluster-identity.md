@@ -37,6 +37,15 @@ then stop a whole cluster. A node stops only if a majority of its voters name on
 Counting a foreign voter as an empty disk would let three voters start without it. It would hold only while that process happened to be
 answering, so it counts as down instead.
 
+## One leftover directory among empty ones
+
+At first, empty voters took the only identity that they heard of. A cluster that was meant to be new, with one directory left over, then
+resumed the old catalog without its ledgers. It sealed the open ones as empty, in the only copy of the metadata, and reported
+"Ledger ... has lost its entries" for ever. Volumes that are not mounted look the same. An identity is committed on a majority, so
+if a majority is empty, either the directory is out of place or writes may be gone, and the voters now refuse to start. The price is that
+a large cluster which loses three of its five voters' disks at once needs an operator. Voters that have just been added are empty by right, so
+the rule does not hold once the voters have been changed.
+
 ## Not built: keeping the history that is replaced
 
 A saved copy of each replaced history would cover one more case, a clone of the cluster that has run on with the same identity. It would not

@@ -119,6 +119,20 @@ class ForeignDirectoryTest {
     }
 
     @Test
+    void emptyVotersDoNotResumeTheClusterOfOneLeftoverDirectory() throws Exception {
+        createBoth(3);
+        Map<Path, Integer> before = fingerprints(directory(EARLIER, 1).resolve("metadata"));
+
+        List<Node> nodes = start("empty", EARLIER, "empty");
+
+        assertThatThrownBy(nodes.get(1)::platform).hasMessageContaining("nodes [0, 2] have none");
+        assertThat(nodes.get(0).config().identity().get()).isEmpty();
+        stop();
+        assertThat(fingerprints(directory(EARLIER, 1).resolve("metadata"))).isEqualTo(before);
+        assertHolds(start(EARLIER, EARLIER, "empty").get(2), EARLIER);
+    }
+
+    @Test
     void metadataInAnotherClustersDirectoryIsRefusedAndKept() throws Exception {
         createBoth(1);
         Path metadata = directory(LATER, 0).resolve("metadata");

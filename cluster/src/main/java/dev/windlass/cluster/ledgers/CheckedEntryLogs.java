@@ -92,7 +92,8 @@ final class CheckedEntryLogs implements EntryLogger {
                     "{} is kept for {} entries that could not be moved",
                     fileOf(logId).path(),
                     remainder.size());
-            remainder.forEach(stored -> onFault.accept(new ReadFault(stored.ledgerId(), stored.entryId(), false)));
+            remainder.forEach(stored ->
+                    onFault.accept(new ReadFault(stored.ledgerId(), stored.entryId(), false, "It cannot be moved")));
         }
         return false;
     }

@@ -19,6 +19,7 @@ import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookieRequestHandler;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.slf4j.LoggerFactory;
 
 /** A bookie that trusts its disk neither to remember which ledgers are sealed nor to return what it was given. */
@@ -107,7 +108,7 @@ final class GuardedBookie extends BookieImpl {
         } catch (IOException e) {
             boolean damaged = e instanceof DamagedEntryException || OpenIndexes.isCorruption(e);
             readFailures.warn("The bookie could not read entry %d of ledger %d: %s".formatted(entryId, ledgerId, e));
-            onFault.accept(new ReadFault(ledgerId, entryId, damaged));
+            onFault.accept(new ReadFault(ledgerId, entryId, damaged, ExceptionUtils.getRootCauseMessage(e)));
             throw e;
         }
     }

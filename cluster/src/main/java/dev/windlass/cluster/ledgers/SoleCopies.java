@@ -2,12 +2,11 @@ package dev.windlass.cluster.ledgers;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.windlass.engine.platform.DataLoss;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -24,13 +23,14 @@ final class SoleCopies {
     static final String REMEDY = "A cluster of one node has no other copy. Check the disk. If it is sound, put back a"
             + " whole copy of the data directory, or restore a backup into a new one, and send the later input again";
 
+    private static final String REMEDY_FOR_LASTING_ERROR =
+            "If the error lasts, replace the disk, put back a whole copy of"
+                    + " the data directory or restore a backup into a new one, and send the later input again";
     private static final int MAX_FAULTS_KEPT = 4_096;
 
     /** The only bookie is this node's. Its answers do not tell damage from a read error that may pass, but these do. */
-    private final Set<ReadFault> recentFaults = Collections.newSetFromMap(CacheBuilder.newBuilder()
-            .maximumSize(MAX_FAULTS_KEPT)
-            .<ReadFault, Boolean>build()
-            .asMap());
+    private final Cache<EntryId, ReadFault> recentFaults =
+            CacheBuilder.newBuilder().maximumSize(MAX_FAULTS_KEPT).build();
 
     private final Catalog catalog;
     private final BookieClient bookies;
@@ -43,10 +43,10 @@ final class SoleCopies {
     }
 
     void note(ReadFault fault) {
-        recentFaults.add(fault);
+        recentFaults.put(new EntryId(fault.ledgerId(), fault.entryId()), fault);
     }
 
-    /** Fails with a {@link DataLoss} if any confirmed entry is gone, and otherwise as the seal did. */
+    /** Fails with a {@link DataLoss} if any confirmed entry is gone, or else with the best cause known. */
     <T> CompletableFuture<T> explainSeal(LedgerMetadata ledger, Throwable failure) {
         return explain(ledger, failure, () -> {
             long lastId = Futures.await(catalog.lastConfirmed(ledger));
@@ -57,7 +57,7 @@ final class SoleCopies {
         });
     }
 
-    /** Fails with a {@link DataLoss} if the first entry of a read is gone, and otherwise as the read did. */
+    /** Fails with a {@link DataLoss} if the first entry of a read is gone, or else with the best cause known. */
     <T> CompletableFuture<T> explainRead(LedgerMetadata ledger, long entryId, Throwable failure) {
         return explain(ledger, failure, () -> requireHeld(ledger, entryId));
     }
@@ -74,8 +74,8 @@ final class SoleCopies {
         Thread.startVirtualThread(() -> {
             try {
                 check.run();
-            } catch (DataLoss loss) {
-                explained.completeExceptionally(loss);
+            } catch (DataLoss | DiskError cause) {
+                explained.completeExceptionally(cause);
             } catch (IOException | InterruptedException inconclusive) {
                 failure.addSuppressed(inconclusive);
             } finally {
@@ -96,24 +96,39 @@ final class SoleCopies {
                 null,
                 BookieProtocol.FLAG_NONE);
         int code = Futures.await(answer);
-        String fate = switch (code) {
-            case BKException.Code.OK -> "";
-            case BKException.Code.NoSuchLedgerExistsException, BKException.Code.NoSuchEntryException -> "missing";
-            case BKException.Code.ReadException -> {
-                if (!recentFaults.contains(new ReadFault(ledger.getLedgerId(), entryId, /* damaged= */ true))) {
+        ReadFault fault = recentFaults.getIfPresent(new EntryId(ledger.getLedgerId(), entryId));
+        String owner =
+                LedgerRecords.owner(ledger).map(name -> " (" + name + ")").orElse("");
+        String entry = "entry %d of ledger %d%s".formatted(entryId, ledger.getLedgerId(), owner);
+        switch (code) {
+            case BKException.Code.OK -> {}
+            case BKException.Code.NoSuchLedgerExistsException, BKException.Code.NoSuchEntryException ->
+                throw loss(ledger, entry + " is missing");
+            default -> {
+                if (code != BKException.Code.ReadException || fault == null) {
                     throw new IOException(BKException.create(code));
                 }
-                yield "unreadable";
+                if (fault.damaged()) {
+                    throw loss(ledger, entry + " is unreadable");
+                }
+                throw new DiskError("The disk cannot read %s in %s (%s). The node keeps trying. %s"
+                        .formatted(entry, directory, fault.cause(), REMEDY_FOR_LASTING_ERROR));
             }
-            default -> throw new IOException(BKException.create(code));
-        };
-        if (!fate.isEmpty()) {
-            // This fails if the ledger has been deleted meanwhile.
-            Futures.await(catalog.read(ledger.getLedgerId()));
-            String owner =
-                    LedgerRecords.owner(ledger).map(name -> " (" + name + ")").orElse("");
-            throw new DataLoss("The store in %s has lost confirmed entries: entry %d of ledger %d%s is %s. %s"
-                    .formatted(directory, entryId, ledger.getLedgerId(), owner, fate, REMEDY));
+        }
+    }
+
+    private DataLoss loss(LedgerMetadata ledger, String what) throws IOException, InterruptedException {
+        // This fails if the ledger has been deleted meanwhile.
+        Futures.await(catalog.read(ledger.getLedgerId()));
+        return new DataLoss("The store in %s has lost confirmed entries: %s. %s".formatted(directory, what, REMEDY));
+    }
+
+    private record EntryId(long ledgerId, long entryId) {}
+
+    /** An error that may pass, but that the operator has to hear of, since nothing else can end it. */
+    private static final class DiskError extends IOException {
+        DiskError(String message) {
+            super(message);
         }
     }
 }

@@ -69,6 +69,11 @@ final class BootGate {
                             && poll.newest().position() == 0)) {
                 throw new IOException("The metadata in " + history.root() + " is damaged, missing or unreadable, and no"
                         + " other voter has a whole copy. Restore a majority of the voters' data directories");
+            } else if (cluster.isPresent() && poll.isMostlyEmpty()) {
+                throw new IOException("Node %d has the metadata of cluster %s, but nodes %s have none."
+                                .formatted(poll.newest().voter(), cluster.get(), poll.emptyVoters())
+                        + " To resume that cluster, put back the data directories of most of its voters."
+                        + " To begin a new one, empty those of all nodes");
             } else {
                 Standing newest = poll.newest();
                 Optional<Image> image =

@@ -40,6 +40,22 @@ record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBa
         return suspects() > voters / 2 && reached() > newest().position();
     }
 
+    /**
+     * Tells whether most voters have no history, although none has been added. Nothing then shows whether the others' is the
+     * latest, or even that of the cluster which was meant to start.
+     */
+    boolean isMostlyEmpty() {
+        return !changed && emptyVoters().size() > voters / 2;
+    }
+
+    List<Integer> emptyVoters() {
+        return answers.stream()
+                .filter(answer -> answer.position() == 0)
+                .map(Standing::voter)
+                .sorted()
+                .toList();
+    }
+
     /** Returns the first of the answers with the highest position. */
     Standing newest() {
         return answers.stream()

@@ -60,7 +60,10 @@ class ReadErrorTest {
             try (var _ = cluster.makeUnreadable(cluster.entryLogs(0).getFirst())) {
                 cluster.start(0);
                 reader = cluster.node(0).seal(ledgerId).join();
-                assertThatThrownBy(reader.read(0, ENTRIES)::join).cause().isNotInstanceOf(DataLoss.class);
+                assertThatThrownBy(reader.read(0, ENTRIES)::join)
+                        .cause()
+                        .isNotInstanceOf(DataLoss.class)
+                        .hasMessageContainingAll("cannot read entry 1 of ledger " + ledgerId, "directory", "backup");
                 assertThat(cluster.node(0).copies()).isEqualTo(Copies.REPAIRING);
             }
 
