@@ -67,6 +67,11 @@
       <artifactId>fastcsv</artifactId>
     </dependency>
     <dependency>
+      <!-- Parquet. It uses the Snappy, Zstandard and LZ4 libraries that Kafka's client brings. -->
+      <groupId>dev.hardwood</groupId>
+      <artifactId>hardwood-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.windlass</groupId>
       <artifactId>windlass-traffic</artifactId>
       <version>${project.version}</version>

@@ -5,7 +5,7 @@
 // the summary is null until the first window is published. `live` renders it again as time passes, unless it has handed
 // `updateInPlace` a function that takes each later window's summary.
 
-import { addressOf, currentAddress, go } from './address.js';
+import { addressOf, addressWith, currentAddress, go } from './address.js';
 import { Api } from './api.js';
 import { html } from './dom.js';
 import { followWindows } from './feed.js';
@@ -83,6 +83,12 @@ async function render(signal) {
   if (!view?.readsWindow) {
     hideWindowBar();
     return view ? view.render({ api, signal, params }) : message('No such view', link('#overview', 'Go to the overview'));
+  }
+  if (params.at !== undefined) {
+    // A link from another tool may name a time. Every view and every link in it then goes by the window's number.
+    const { window } = await api.get('v1/windows/latest', { at: params.at });
+    history.replaceState(null, '', addressWith({ at: null, window }));
+    return navigate();
   }
   const summary = await api.get('v1/windows/latest', { window: params.window }).catch((error) => {
     if (error.name !== 'AbortError' && params.window !== undefined) {

@@ -137,6 +137,12 @@ public final class WindlassClient implements AutoCloseable {
         return new WindowReader(transport, transport.json(Call.get("/v1/windows/latest"), Window.class));
     }
 
+    /** Returns the window that holds a time, in milliseconds since 1970. If it is not published yet, that is a 404. */
+    public WindowReader at(long time) {
+        return new WindowReader(
+                transport, transport.json(Call.get("/v1/windows/latest").with("at", time), Window.class));
+    }
+
     /** Returns a window, after waiting up to {@code wait} for it to be published. If it is not by then, that is a 404. */
     public WindowReader window(long window, Duration wait) {
         long start = System.nanoTime();

@@ -190,6 +190,12 @@ public final class WindowReader {
                 });
     }
 
+    /** Returns every account's label as a Parquet file, with the text columns {@code account} and {@code label}. */
+    public InputStream labelsAsParquet() {
+        return transport.stream(
+                Call.get("/v1/labels").with("window", summary.window()).with("format", "parquet"));
+    }
+
     private Stream<CsvRecord> rows(Export export) {
         return CsvReader.builder().ofCsvRecord(csv(export), UTF_8).stream().skip(1);
     }

@@ -20,6 +20,7 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.text.Numbers;
+import dev.windlass.server.text.Times;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -156,16 +157,28 @@ public final class Backend {
         return ClusterStatus.unsure(settings.clock(), 0, STARTING, nodes);
     }
 
+    /** Returns the window that a call's query names, by its number or by a time in it. */
+    Optional<Long> windowInQuery(Call call) {
+        Optional<Long> number = call.parameter("window", Numbers::parse);
+        Optional<Long> time = call.parameter("at", Times::parseMillisInQuery);
+        if (number.isPresent() && time.isPresent()) {
+            throw Problem.badRequest("Give the parameter 'window' or 'at', not both");
+        }
+        return number.or(
+                () -> time.map(millis -> Math.floorDiv(millis, settings.window().toMillis())));
+    }
+
     /** Returns the window that a read names, or else the latest. */
     long windowFor(Call call) {
-        return call.parameter("window", Numbers::parse).orElseGet(this::latestWindow);
+        return windowInQuery(call).orElseGet(this::latestWindow);
     }
 
     /** Returns the window that a call's path names. Like every read, the call may also name it in its query. */
     long windowInPath(Call call) {
         long window = call.argument(text -> text.equals("latest") ? windowFor(call) : Numbers.parse(text));
-        if (call.parameter("window", Numbers::parse).orElse(window) != window) {
-            throw Problem.badRequest("The path names window " + window + ", and the parameter 'window' another");
+        if (windowInQuery(call).orElse(window) != window) {
+            throw Problem.badRequest(
+                    "The path names window " + window + ", and the parameter 'window' or 'at' another");
         }
         return window;
     }
@@ -192,7 +205,7 @@ public final class Backend {
 
     /** Reads the window that a call names, or else the latest. The read may be repeated, so it must have no effect. */
     <T> T read(Call call, Function<PublishedWindow, T> read) {
-        Optional<Long> named = call.parameter("window", Numbers::parse);
+        Optional<Long> named = windowInQuery(call);
         return named.isPresent() ? read.apply(engine().open(named.get())) : engine().readLatest(read);
     }
 

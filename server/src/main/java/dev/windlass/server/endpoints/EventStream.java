@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.engine.EngineException;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Json;
+import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.text.Numbers;
 import java.io.IOException;
@@ -36,8 +37,11 @@ final class EventStream {
     }
 
     /** Returns the first window that a reader asks for. A browser that reconnects adds the header to its first URL. */
-    static Optional<Long> askedStart(Call call) {
-        Optional<Long> named = call.parameter("window", text -> atLeast(0, text));
+    static Optional<Long> askedStart(Backend backend, Call call) {
+        Optional<Long> named = backend.windowInQuery(call);
+        if (named.orElse(0L) < 0) {
+            throw Problem.badRequest("The parameter 'window' or 'at' is not valid: it must be 0 or more");
+        }
         return call.header("Last-Event-ID", text -> atLeast(-1, text))
                 .map(last -> last == Long.MAX_VALUE ? last : last + 1)
                 .or(() -> named);

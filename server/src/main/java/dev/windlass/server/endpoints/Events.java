@@ -10,7 +10,7 @@ import java.util.Optional;
 /** Sends one server-sent event for each published window, in order. The event's id is the window. */
 record Events(Backend backend, Windows windows) {
     void stream(Call call, Reply reply) throws IOException, InterruptedException {
-        Optional<Long> asked = EventStream.askedStart(call);
+        Optional<Long> asked = EventStream.askedStart(backend, call);
         asked.ifPresent(this::refuseIfGone);
         // The start is fixed before the reader sees the headers, so that it misses nothing that it causes afterwards.
         long first = asked.orElseGet(backend::firstUnpublished);

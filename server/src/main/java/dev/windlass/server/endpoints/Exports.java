@@ -5,7 +5,9 @@ import dev.windlass.components.read.Labels;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.parquet.LabelsParquet;
 import dev.windlass.server.text.LabelsCsv;
+import dev.windlass.server.text.LabelsFormat;
 import dev.windlass.server.text.LinksCsv;
 import dev.windlass.server.text.Numbers;
 import java.io.IOException;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Streams CSV, fetching pages only as fast as the client takes them. */
+/** Streams exports, fetching pages only as fast as the client takes them. */
 record Exports(Backend backend) {
     private static final int MAX_PARTS = 65_536;
 
@@ -28,14 +30,29 @@ record Exports(Backend backend) {
         if (part.isPresent() != parts.isPresent()) {
             throw Problem.badRequest("The parameters 'part' and 'of' go together");
         }
+        LabelsFormat format = call.parameter("format", LabelsFormat::parse).orElse(LabelsFormat.CSV);
         long window = backend.windowFor(call);
         ComponentsReader.Export export = backend.reader(window).export(part.orElse(0), parts.orElse(1));
         call.reserve((long) export.rowsAtOnce() * BYTES_PER_ROW_AT_ONCE);
-        try (ReadAhead<List<byte[]>> pages = new ReadAhead<>(export.streams().stream()
-                .map(stream -> givingWay(stream, LabelsCsv::spell))
-                .toList())) {
-            LabelsCsv.write(pages, csvOf(window, reply));
+        switch (format) {
+            case CSV -> {
+                try (ReadAhead<List<byte[]>> pages = readAhead(export, LabelsCsv::spell)) {
+                    LabelsCsv.write(pages, csvOf(window, reply));
+                }
+            }
+            case PARQUET -> {
+                call.reserve(LabelsParquet.HELD_BYTES);
+                try (ReadAhead<Labels> pages = readAhead(export, page -> page)) {
+                    LabelsParquet.write(pages, streamOf(window, LabelsParquet.MEDIA_TYPE, reply));
+                }
+            }
         }
+    }
+
+    private <T> ReadAhead<T> readAhead(ComponentsReader.Export export, Function<Labels, T> finish) {
+        return new ReadAhead<>(export.streams().stream()
+                .map(stream -> givingWay(stream, finish))
+                .toList());
     }
 
     void merges(Call call, Reply reply) {
@@ -56,7 +73,11 @@ record Exports(Backend backend) {
     }
 
     static OutputStream csvOf(long window, Reply reply) {
+        return streamOf(window, "text/csv; charset=utf-8", reply);
+    }
+
+    private static OutputStream streamOf(long window, String mediaType, Reply reply) {
         reply.header("Windlass-Window", Long.toString(window));
-        return reply.stream("text/csv; charset=utf-8");
+        return reply.stream(mediaType);
     }
 }

@@ -5,6 +5,7 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.jobs.InputColumns;
 import dev.windlass.server.jobs.StoreColumns;
+import dev.windlass.server.text.Numbers;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -46,14 +47,20 @@ record Jobs(Backend backend) {
 
     /** The key's columns differ from store to store. */
     List<String> entryParameters(Call call) {
-        StoreColumns<?, ?> store = storeOf(call);
-        List<String> keyColumns = store.names().subList(0, store.store().keys().width());
-        return Stream.concat(keyColumns.stream(), Stream.of("window")).toList();
+        return Stream.concat(keyColumnsOf(storeOf(call)).stream(), Stream.of("window", "at"))
+                .toList();
+    }
+
+    private static List<String> keyColumnsOf(StoreColumns<?, ?> store) {
+        return store.names().subList(0, store.store().keys().width());
     }
 
     private <K, V> Map<String, Object> entry(StoreColumns<K, V> store, Call call) {
         K key = Problem.onBadInput(() -> store.parseKey(name -> call.requiredParameter(name, text -> text)));
-        long window = backend.windowFor(call);
+        // A column of the key keeps its name.
+        long window = keyColumnsOf(store).contains("at")
+                ? call.parameter("window", Numbers::parse).orElseGet(backend::latestWindow)
+                : backend.windowFor(call);
         List<Object> found = store.entry(backend.engine().open(window), key)
                 .orElseThrow(() -> new Problem(404, "The key has no value in window " + window).with("window", window));
         Map<String, Object> entry = new LinkedHashMap<>(Map.of("window", window));

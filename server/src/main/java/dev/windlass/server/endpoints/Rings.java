@@ -46,7 +46,8 @@ record Rings(Backend backend) {
         AccountId account = call.argument(AccountId::parse);
         int limit = limit(call, DEFAULT_MEMBERS, RingReader.MAX_MEMBERS);
         Optional<Cursor> cursor = call.parameter("cursor", Cursor::parse);
-        long window = cursor.map(page -> page.windowFor(call)).orElseGet(() -> backend.windowFor(call));
+        long window = cursor.map(page -> page.requireWindow(backend.windowInQuery(call)))
+                .orElseGet(() -> backend.windowFor(call));
         call.room().expect((long) limit * Accounts.BYTES_PER_RESULT);
         RingReader reader = backend.ringReader(window);
         RingReader.Members page = Problem.onBadInput(() -> reader.members(
@@ -114,8 +115,8 @@ record Rings(Backend backend) {
             return window + "_" + position;
         }
 
-        long windowFor(Call call) {
-            if (call.parameter("window", Numbers::parse).orElse(window) != window) {
+        long requireWindow(Optional<Long> named) {
+            if (named.orElse(window) != window) {
                 throw Problem.badRequest("The cursor belongs to window " + window);
             }
             return window;

@@ -75,7 +75,7 @@ public final class Routes {
                 get("/v1/job", ANY_ROLE, controls, jobs::describe),
                 post("/v1/job/cancel", ADMIN, controls, jobs::cancel),
                 post("/v1/job/resume", ADMIN, controls, jobs::resume),
-                get("/v1/stores/{store}", READ, exports, jobs::export).taking("window"),
+                get("/v1/stores/{store}", READ, exports, jobs::export).taking("window", "at"),
                 get("/v1/stores/{store}/entry", READ, reads, jobs::entry).taking(jobs::entryParameters),
                 post("/v1/watermark", INGEST, controls, control::watermark).withBody(),
                 post("/v1/holds/{name}", INGEST, controls, holding::hold).taking("time", "ttl"),
@@ -88,21 +88,21 @@ public final class Routes {
                 post("/v1/nodes/replace", ADMIN, controls, resizing::replace).withBody(),
                 post("/v1/nodes/cancel", ADMIN, controls, resizing::cancel),
                 post("/v1/nodes/restart", ADMIN, controls, resizing::restart).withBody(),
-                get("/v1/windows/latest", ANY_ROLE, waits, windows::latest).taking("window", "wait"),
-                get("/v1/windows/{window}", ANY_ROLE, waits, windows::numbered).taking("window", "wait"),
+                get("/v1/windows/latest", ANY_ROLE, waits, windows::latest).taking("window", "at", "wait"),
+                get("/v1/windows/{window}", ANY_ROLE, waits, windows::numbered).taking("window", "at", "wait"),
                 get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream)
-                        .taking("window"),
-                get("/v1/accounts/{account}", READ, reads, accounts::one).taking("window"),
+                        .taking("window", "at"),
+                get("/v1/accounts/{account}", READ, reads, accounts::one).taking("window", "at"),
                 post("/v1/lookup", READ, reads, accounts::lookup)
-                        .taking("window")
+                        .taking("window", "at")
                         .withBody(),
-                get("/v1/components", READ, reads, rings::top).taking("window", "by", "limit", "max_size"),
+                get("/v1/components", READ, reads, rings::top).taking("window", "at", "by", "limit", "max_size"),
                 get("/v1/components/{account}/members", READ, reads, rings::members)
-                        .taking("window", "limit", "cursor"),
+                        .taking("window", "at", "limit", "cursor"),
                 get("/v1/components/{account}/history", READ, reads, rings::history)
-                        .taking("window", "limit"),
-                get("/v1/path", READ, reads, rings::path).taking("window", "from", "to"),
-                get("/v1/windows/{window}/busiest", READ, counts, hubs::busiest).taking("window", "limit"),
+                        .taking("window", "at", "limit"),
+                get("/v1/path", READ, reads, rings::path).taking("window", "at", "from", "to"),
+                get("/v1/windows/{window}/busiest", READ, counts, hubs::busiest).taking("window", "at", "limit"),
                 get("/v1/deny-list", READ, lists, hubs::denyList),
                 post("/v1/deny-list/add", ADMIN, lists, hubs::deny).withBody(),
                 post("/v1/deny-list/remove", ADMIN, lists, hubs::allow).withBody(),
@@ -115,8 +115,8 @@ public final class Routes {
                         .withBody(),
                 delete("/v1/watchlists/{name}", READ, lists, watching::delete),
                 get("/v1/watchlists/{name}/events", READ, watchers, watching::events)
-                        .taking("window"),
-                get("/v1/backup", ADMIN, backups, backup::describe).taking("window"),
+                        .taking("window", "at"),
+                get("/v1/backup", ADMIN, backups, backup::describe).taking("window", "at"),
                 get("/v1/backup/partitions/{partition}", ADMIN, backups, backup::page)
                         .taking("window", "position"),
                 post("/v1/restore", ADMIN, backups, backup::beginRestore)
@@ -130,10 +130,10 @@ public final class Routes {
                 post("/v1/restore/finish", ADMIN, backups, backup::finishRestore)
                         .taking("backup")
                         .withBody(),
-                get("/v1/labels", READ, exports, export::labels).taking("window", "part", "of"),
-                get("/v1/windows/{window}/links", READ, exports, export::links).taking("window"),
+                get("/v1/labels", READ, exports, export::labels).taking("window", "at", "part", "of", "format"),
+                get("/v1/windows/{window}/links", READ, exports, export::links).taking("window", "at"),
                 get("/v1/windows/{window}/merges", READ, exports, export::merges)
-                        .taking("window"));
+                        .taking("window", "at"));
     }
 
     private static Route get(String pattern, Access access, Lane lane, Endpoint endpoint) {

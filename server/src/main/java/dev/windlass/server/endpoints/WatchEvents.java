@@ -49,7 +49,7 @@ final class WatchEvents {
 
     void stream(Reply reply) throws IOException, InterruptedException {
         // The start is fixed before the reader sees the headers, so that it misses nothing that it causes afterwards.
-        long first = EventStream.askedStart(call).orElseGet(backend::firstUnpublished);
+        long first = EventStream.askedStart(backend, call).orElseGet(backend::firstUnpublished);
         var _ = readList();
         EventStream events = new EventStream(reply);
         events.progress(first - 1);

@@ -5,7 +5,6 @@ import dev.windlass.engine.WindowSummary;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.text.Durations;
-import dev.windlass.server.text.Numbers;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -30,7 +29,7 @@ record Windows(Backend backend) {
 
     void latest(Call call, Reply reply) throws InterruptedException {
         Duration wait = waitOf(call);
-        Optional<Long> named = call.parameter("window", Numbers::parse);
+        Optional<Long> named = backend.windowInQuery(call);
         long window = named.isPresent() ? named.get() : awaitAny(wait).orElseGet(backend::latestWindow);
         reply.json(describe(window, wait));
     }

@@ -1,6 +1,7 @@
 package dev.windlass.server.files;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.LinkFile.Timing;
@@ -9,6 +10,7 @@ import dev.windlass.server.text.Excerpts;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,6 +94,11 @@ final class Columns {
     /** Returns a role's column, counted from 0, or {@link #NONE}. */
     int of(Role role) {
         return chosen.getOrDefault(role, NONE);
+    }
+
+    /** Returns the columns that have a role. */
+    Set<Integer> used() {
+        return chosen.values().stream().filter(column -> column != NONE).collect(toSet());
     }
 
     /** Returns the name of a role's column, which is empty if it has none. */

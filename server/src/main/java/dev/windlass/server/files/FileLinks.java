@@ -4,16 +4,16 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
 
-/** The layout of links read from a file: that of {@link LinkRows}, followed by the line number. */
+/** The layout of links read from a file: that of {@link LinkRows}, followed by the {@linkplain Tally#startOfFile place} of its row. */
 public final class FileLinks {
     public static final int WIDTH = LinkRows.WIDTH + 1;
 
-    static final int LINE = LinkRows.WIDTH;
+    static final int PLACE = LinkRows.WIDTH;
 
     private FileLinks() {}
 
-    public static long line(RowView links, int row) {
-        return links.get(row, LINE);
+    public static long place(RowView links, int row) {
+        return links.get(row, PLACE);
     }
 
     /** Returns a copy in the layout of {@link LinkRows} alone. */

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a file's rows are split, as worked out from its start.
  *
- * @param separator null for JSON lines
+ * @param format the name of the format
+ * @param separator null if the format has none
  * @param names the columns' names, if they have any
  * @param headerLine the line of the header, or else of the last title, or 0
  * @param body the sample's rows below that
  */
 record Layout(
+        String format,
         @Nullable Separator separator,
         List<String> names,
         LaterHeaders laterHeaders,
@@ -28,9 +30,20 @@ record Layout(
     private static final String GRAPH_FILE = "(?i)(\\*(vertices|network|node)\\s|nodedef>|creator \"|dl n ?=|<\\?xml).*"
             + "|(strict |di)*graph( .*)? ?[\\[{]|\\[?(nodes|vertices)[\\]:]?";
 
-    private Layout(
-            @Nullable Separator separator, List<String> names, long headerLine, Sample body, FileOptions options) {
-        this(separator, names, new LaterHeaders(names, options), headerLine, body, options);
+    private Layout(Separator separator, List<String> names, long headerLine, Sample body, FileOptions options) {
+        this(
+                separator.word() + "-separated",
+                separator,
+                names,
+                new LaterHeaders(names, options),
+                headerLine,
+                body,
+                options);
+    }
+
+    /** For a format that names its columns itself. */
+    static Layout ofNamed(String format, List<String> names, Sample body, FileOptions options) {
+        return new Layout(format, null, names, new LaterHeaders(names, options), 0, body, options);
     }
 
     static Layout detect(Lines start, Header finder) {
@@ -80,7 +93,7 @@ record Layout(
                 names.add(role.word());
             }
         }
-        return new Layout(null, names, 0, sample, options);
+        return ofNamed("JSON lines", names, sample, options);
     }
 
     private static Layout delimited(Lines start, Header finder) {
@@ -172,7 +185,6 @@ record Layout(
     }
 
     String describe() {
-        return (separator == null ? "JSON lines" : separator.word() + "-separated")
-                + (headerLine > 0 ? ", links below line " + headerLine : "");
+        return format + (headerLine > 0 ? ", links below line " + headerLine : "");
     }
 }

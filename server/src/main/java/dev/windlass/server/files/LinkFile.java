@@ -4,10 +4,11 @@ import dev.windlass.server.CommandFailure;
 import java.time.Duration;
 import java.util.List;
 
-/** Reads a whole file of links, in any of the forms that the package understands. */
+/** Reads whole files of links, in any of the forms that the package understands. */
 public final class LinkFile {
     /** How commands describe their file parameter. */
-    public static final String DESCRIPTION = "Separated values or JSON lines, perhaps gzipped. - is standard input.";
+    public static final String DESCRIPTION =
+            "Parquet, or separated values or JSON lines that may be gzipped. - is standard input.";
 
     /** What times mean to a command. In a file that has none, every link has the time 0. */
     public enum Timing {
@@ -28,16 +29,20 @@ public final class LinkFile {
     private LinkFile() {}
 
     /**
-     * Returns the file's links in the order of their windows, in the layout of {@link FileLinks}. The tally gets every row
+     * Returns the files' links in the order of their windows, in the layout of {@link FileLinks}. The tally gets every row
      * that is not among them.
      *
-     * @param file a path, or - for standard input
-     * @throws CommandFailure if the file cannot be read to its end, or could be read in two ways
+     * @param files each is a path, or - for standard input
+     * @throws CommandFailure if a file cannot be read to its end, or could be read in two ways
      */
-    public static SortedRows read(String file, FileOptions options, Timing timing, Duration window, Tally tally) {
-        return Sections.sort(file, new Header(options, List.of()), FileLinks.WIDTH, window, tally, layout -> {
+    public static SortedRows read(
+            List<String> files, FileOptions options, Timing timing, Duration window, Tally tally) {
+        SharedIds.Ranges ranges = new SharedIds.Ranges();
+        Tables tables = new Tables(new Header(options, List.of()), FileLinks.WIDTH, tally, layout -> {
             Columns columns = new Columns(layout, timing, /* weighted= */ false);
-            return new LinkReader(layout, columns, new TimeColumn(columns, layout, timing, Duration.ZERO)).toLinks();
+            TimeColumn time = new TimeColumn(columns, layout, timing, Duration.ZERO);
+            return new LinkReader(layout, columns, time, ranges).toLinks(tally.startOfFile());
         });
+        return tables.sort(files, window);
     }
 }

@@ -19,10 +19,10 @@ final class LinkReader {
     private final Columns columns;
     private final int width;
 
-    LinkReader(Layout layout, Columns columns, TimeColumn time) {
+    LinkReader(Layout layout, Columns columns, TimeColumn time, SharedIds.Ranges ranges) {
         this.time = time;
         options = layout.options();
-        sharedIds = new SharedIds(columns, layout.body());
+        sharedIds = new SharedIds(columns, layout.body(), ranges);
         this.columns = columns;
         width = columns.width();
         StringJoiner parts = new StringJoiner(", ");
@@ -33,13 +33,16 @@ final class LinkReader {
     }
 
     /** Writes links in the layout of {@link FileLinks}. */
-    Section.Reader toLinks() {
-        return new Section.Reader(description, this::add);
+    Section.Reader toLinks(long startOfFile) {
+        return new Section.Reader(description, columns.used(), (row, out) -> {
+            add(row, out);
+            out.set(out.size() - 1, FileLinks.PLACE, startOfFile + row.line());
+        });
     }
 
     /** Writes links as the records of a job. */
     Section.Reader toRecordsOf(InputColumns job) {
-        return new Section.Reader(description, (row, out) -> {
+        return new Section.Reader(description, columns.used(), (row, out) -> {
             Rows link = new Rows(FileLinks.WIDTH, 1);
             add(row, link);
             job.addTexts(out, LinkRows.time(link, 0), name -> switch (name) {
@@ -69,7 +72,6 @@ final class LinkReader {
             out.truncate(link);
             addLink(row, row.addPrefixed(options.srcPrefix, src), row.addPrefixed(options.dstPrefix, dst), millis, out);
         }
-        out.set(link, FileLinks.LINE, row.line());
     }
 
     private void addLink(Row row, int from, int to, long millis, Rows out) {

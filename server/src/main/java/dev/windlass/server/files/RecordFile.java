@@ -6,6 +6,7 @@ import dev.windlass.server.jobs.InputColumns;
 import dev.windlass.server.links.Deletions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -13,13 +14,13 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a file as the input of any job. A record of {@code src}, {@code dst} and perhaps {@code weight}, {@code kind} and
+ * Reads files as the input of any job. A record of {@code src}, {@code dst} and perhaps {@code weight}, {@code kind} and
  * {@code time} is read as a {@link LinkFile}. Any other needs a header that names its columns.
  *
  * @param window the length that the user asked for, if any
  */
 public record RecordFile(
-        String file, FileOptions options, @Nullable Duration window, InputColumns input, Tally tally) {
+        List<String> files, FileOptions options, @Nullable Duration window, InputColumns input, Tally tally) {
     private static final Duration DEFAULT_WINDOW = Duration.ofDays(1);
     private static final Set<String> LINK_COLUMNS = Set.of("src", "dst", "weight", "kind", "time");
     private static final int BATCH_RECORDS = 1 << 15;
@@ -32,8 +33,10 @@ public record RecordFile(
     public void forEachWindow(BiConsumer<Long, List<Rows>> consumer) {
         boolean links = input.names().containsAll(List.of("src", "dst")) && LINK_COLUMNS.containsAll(input.names());
         Header header = new Header(options, links ? List.of() : ownColumns());
-        try (SortedRows records = Sections.sort(
-                file, header, input.width(), windowLength(), tally, links ? this::linkReader : this::tableReader)) {
+        SharedIds.Ranges ranges = new SharedIds.Ranges();
+        Tables tables = new Tables(
+                header, input.width(), tally, layout -> links ? linkReader(layout, ranges) : tableReader(layout));
+        try (SortedRows records = tables.sort(files, windowLength())) {
             while (records.hasNext()) {
                 long number = records.nextWindow();
                 List<Rows> batches = new ArrayList<>();
@@ -54,10 +57,10 @@ public record RecordFile(
         return input.names().subList(1, input.names().size());
     }
 
-    private Section.Reader linkReader(Layout layout) {
+    private Section.Reader linkReader(Layout layout, SharedIds.Ranges ranges) {
         Timing timing = window != null || readsTimes() ? Timing.EXPECTED : Timing.OPTIONAL;
         Columns columns = new Columns(layout, timing, input.names().contains("weight"));
-        return new LinkReader(layout, columns, timesIn(columns, layout)).toRecordsOf(input);
+        return new LinkReader(layout, columns, timesIn(columns, layout), ranges).toRecordsOf(input);
     }
 
     private boolean readsTimes() {
@@ -81,7 +84,10 @@ public record RecordFile(
                 .filter(op -> !needed.contains(header.get(op)))
                 .toList();
         TimeColumn time = timesIn(columns, layout);
-        return new Section.Reader(time.description, (row, out) -> {
+        Set<Integer> used = new HashSet<>(columns.used());
+        needed.forEach(name -> used.add(header.indexOf(name)));
+        used.addAll(operations);
+        return new Section.Reader(time.description, used, (row, out) -> {
             row.requireWidth(header.size());
             needed.forEach(name -> row.requireDecoded(header.indexOf(name)));
             operations.forEach(op -> Deletions.refuse(row.text(op)));

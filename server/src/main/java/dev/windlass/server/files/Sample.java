@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Sample(
         List<Line> rows, List<String> comments, @Nullable CommandFailure failure) {
-    private static final int MAX_ROWS = 2_000;
+    static final int MAX_ROWS = 2_000;
     private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]{1,2})?");
 
     /** A row's cells up to the last that holds a value, and its length with the empty ones after that. */

@@ -4,6 +4,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.server.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,10 @@ final class Section {
      * Turns rows into records, on any thread.
      *
      * @param description what was decided about the columns, so that no decision is silent
+     * @param columns those that it looks at
      * @param add throws {@link IllegalArgumentException} to refuse the row, or {@link CommandFailure} to stop the file
      */
-    record Reader(String description, BiConsumer<Row, Rows> add) {}
+    record Reader(String description, Set<Integer> columns, BiConsumer<Row, Rows> add) {}
 
     record Refusal(long line, String detail) {}
 
@@ -29,16 +31,26 @@ final class Section {
     @Nullable
     Unfinished unfinished;
 
-    Section(Lines lines, Layout layout, int width, Reader reader) {
-        records = new Rows(width, (int) (lines.nextLine() - lines.firstLine()));
+    Section(Rows records) {
+        this.records = records;
+    }
+
+    static Section of(Lines lines, Layout layout, int width, Reader reader) {
+        Section section = new Section(new Rows(width, (int) (lines.nextLine() - lines.firstLine())));
         RowSource rows = layout.rows(lines);
         try {
-            for (Row row = rows.next(); row != null; row = rows.next()) {
-                read(row, layout, reader);
-            }
+            return section.read(rows, layout, reader);
         } catch (CommandFailure e) {
-            unfinished = new Unfinished(lines.from(rows.line()), e);
+            section.unfinished = new Unfinished(lines.from(rows.line()), e);
+            return section;
         }
+    }
+
+    Section read(RowSource rows, Layout layout, Reader reader) {
+        for (Row row = rows.next(); row != null; row = rows.next()) {
+            read(row, layout, reader);
+        }
+        return this;
     }
 
     private void read(Row row, Layout layout, Reader reader) {

@@ -4,21 +4,41 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** Counts what became of a file's rows, and tells the user: each refusal, progress, and the totals. For one thread. */
+/** Counts what became of files' rows, and tells the user: each refusal, progress, and the totals. For one thread. */
 public final class Tally {
     /** The exit code of a command that finished, but without some of the file's links. */
     public static final int SOME_REFUSED = 3;
 
     static final String INVALID = "invalid";
+    private static final String LATE = "late";
+
+    /** A row's place is its line plus this for each file before its own. */
+    private static final long PLACES_PER_FILE = 1L << 40;
 
     private static final long PROGRESS_NANOS = Duration.ofSeconds(2).toNanos();
 
+    private static final class File {
+        final String name;
+        final String wordForRow;
+        long records;
+        long late;
+
+        File(String name, String wordForRow) {
+            this.name = name;
+            this.wordForRow = wordForRow;
+        }
+    }
+
     private final PrintWriter out;
+    private final List<File> files = new ArrayList<>();
     private final Map<String, Long> refusedByReason = new TreeMap<>();
+    private boolean severalFiles;
     private long rows;
     private long accepted;
     private long skipped;
@@ -33,9 +53,20 @@ public final class Tally {
         this.out = out;
     }
 
-    void count(long moreRows, long skippedAmongThem, String shareRead) {
-        rows += moreRows;
-        skipped += skippedAmongThem;
+    void startFile(String name, String wordForRow, boolean isOneOfSeveral) {
+        severalFiles = isOneOfSeveral;
+        files.add(new File(name, wordForRow));
+    }
+
+    /** Returns what is added to a line of the file being read to give its place among all files. */
+    long startOfFile() {
+        return (files.size() - 1) * PLACES_PER_FILE;
+    }
+
+    void count(Section section, String shareRead) {
+        files.getLast().records += section.records.size();
+        rows += section.records.size() + section.refusals.size() + section.skipped;
+        skipped += section.skipped;
         progress(() -> "Read " + rows + " rows" + shareRead);
     }
 
@@ -43,21 +74,24 @@ public final class Tally {
         accepted += links;
     }
 
-    /** Counts a refusal under its one-word reason, and reports it with its line. */
-    public void refuse(long line, String reason, String detail) {
+    /** Counts a refusal under its one-word reason, and reports it with its place. */
+    public void refuse(long place, String reason, String detail) {
+        fileOf(place).late += reason.equals(LATE) ? 1 : 0;
         refusedByReason.merge(reason, 1L, Long::sum);
         String message = reason + ": " + detail;
-        if (line != rangeLast + 1 || !message.equals(rangeMessage)) {
+        if (place != rangeLast + 1 || !message.equals(rangeMessage)) {
             flushRange();
             rangeMessage = message;
-            rangeFirst = line;
+            rangeFirst = place;
         }
-        rangeLast = line;
+        rangeLast = place;
     }
 
     /** Counts a refusal of a row that had been counted as accepted, and whose line is no longer known. */
     public void overturn(String row, String reason, String detail) {
         accepted--;
+        // Only with one file is it known where the row came from.
+        files.getFirst().late += reason.equals(LATE) && !severalFiles ? 1 : 0;
         refusedByReason.merge(reason, 1L, Long::sum);
         say(row + ": " + reason + ": " + detail);
     }
@@ -98,14 +132,29 @@ public final class Tally {
                 + (refused() == 0 ? "" : reasons) + ", " + skipped + " skipped";
     }
 
+    /** Returns a sentence for each file of which over half the records were late. */
+    public List<String> mostlyLate() {
+        return files.stream()
+                .filter(file -> 2 * file.late > file.records)
+                .map(file -> "Most of %s is late: %d of %d rows.".formatted(file.name, file.late, file.records))
+                .toList();
+    }
+
     public int exitCode() {
         return refused() == 0 ? 0 : SOME_REFUSED;
     }
 
+    private File fileOf(long place) {
+        return files.get((int) (place / PLACES_PER_FILE));
+    }
+
     private void flushRange() {
         if (rangeLast >= 0) {
-            String lines = rangeFirst == rangeLast ? "line " + rangeFirst : "lines " + rangeFirst + "-" + rangeLast;
-            out.println(lines + ": " + rangeMessage);
+            File file = fileOf(rangeFirst);
+            String lines = rangeFirst == rangeLast
+                    ? " " + rangeFirst % PLACES_PER_FILE
+                    : "s " + rangeFirst % PLACES_PER_FILE + "-" + rangeLast % PLACES_PER_FILE;
+            out.println((severalFiles ? file.name + ", " : "") + file.wordForRow + lines + ": " + rangeMessage);
             rangeLast = -1;
         }
     }

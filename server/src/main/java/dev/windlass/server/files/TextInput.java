@@ -1,6 +1,7 @@
 package dev.windlass.server.files;
 
 import dev.windlass.server.CommandFailure;
+import dev.windlass.server.parquet.ParquetFile;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -74,6 +75,10 @@ final class TextInput implements Closeable {
     /** Consumes the first lines, which must look like text. */
     Lines start() {
         Lines start = nextLines();
+        if (ParquetFile.isStartOfOne(start.text())) {
+            throw new CommandFailure(
+                    "this is Parquet, which is read from its end. Name the file itself, not a pipe or an archive");
+        }
         if (start.text().chars().limit(100).filter(c -> c == 0).count() > 3) {
             throw new CommandFailure("this is not text. Save a spreadsheet as CSV, unpack an archive,"
                     + " or add --encoding UTF-16LE if that is what it is");

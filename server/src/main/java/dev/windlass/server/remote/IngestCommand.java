@@ -14,28 +14,27 @@ import dev.windlass.server.files.Tally;
 import dev.windlass.server.jobs.InputColumns;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Sends a file to a running cluster. The whole file is read first, so one that cannot be read sends nothing. */
+/** Sends files to a running cluster. All are read first, so if one cannot be read nothing is sent. */
 @Command(
         name = "ingest",
         description =
-                "Send a file of links, or of a job's records. If it is interrupted, run it again: none counts twice.",
+                "Send files of links, or of a job's records, as one stream in the order of time. If it is interrupted, run it again: none counts twice.",
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class IngestCommand extends RemoteCommand {
     private static final Duration PUBLISH_POLL = Duration.ofSeconds(2);
 
-    @Parameters(paramLabel = "FILE", description = LinkFile.DESCRIPTION)
-    private String file;
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = LinkFile.DESCRIPTION)
+    private List<String> files;
 
-    @Option(
-            names = "--keep-open",
-            description = "On the manual clock, leave the file's last window open for more links.")
+    @Option(names = "--keep-open", description = "On the manual clock, leave the last window open for more links.")
     private boolean keepOpen;
 
     @Option(
@@ -65,6 +64,7 @@ public final class IngestCommand extends RemoteCommand {
             if (tally.refused("late") > 0) {
                 tally.say("A late link was not added by this run. An earlier run of the same file may have added it.");
             }
+            explainMostlyLate(cluster, tally);
             if (closes && tally.accepted() > 0) {
                 awaitPublication(client, lastWindow.orElseThrow(), job.takesLinks(), tally);
             }
@@ -75,15 +75,28 @@ public final class IngestCommand extends RemoteCommand {
         }
     }
 
+    private static void explainMostlyLate(Status cluster, Tally tally) {
+        if (tally.mostlyLate().isEmpty()) {
+            return;
+        }
+        tally.mostlyLate().forEach(tally::say);
+        tally.say("A closed window takes no more links. "
+                + (cluster.isOnManualClock()
+                        ? "Send files that overlap in time in one command, as in 'windlass ingest FILE1 FILE2', before"
+                                + " anything has closed their windows."
+                        : "This cluster follows the wall clock. Send history to a new one that has --clock manual, and"
+                                + " then run 'windlass go-live'."));
+    }
+
     private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
-        try (SortedRows links = LinkFile.read(file, options, LinkFile.Timing.REQUIRED, window, tally)) {
+        try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.REQUIRED, window, tally)) {
             return new Upload(client, statusOnceReady(client, tally), links, tally).run(System.currentTimeMillis());
         }
     }
 
     private OptionalLong sendRecords(WindlassClient client, Duration window, JobClient.Description job, Tally tally)
             throws InterruptedException {
-        RecordFile records = new RecordFile(file, options, window, InputColumns.ofTexts(job.input()), tally);
+        RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
         return new RecordIngest(client, statusOnceReady(client, tally), records).run(System.currentTimeMillis());
     }
 

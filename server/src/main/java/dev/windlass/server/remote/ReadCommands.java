@@ -6,13 +6,14 @@ import dev.windlass.client.Window;
 import dev.windlass.client.WindowReader;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
+import dev.windlass.server.text.LabelsFormat;
 import dev.windlass.server.text.Times;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,14 +23,14 @@ public final class ReadCommands {
     private ReadCommands() {}
 
     abstract static class Read extends CsvCommand {
-        @Option(names = "--window", paramLabel = "W", description = "The window's number. Default: the latest.")
-        private @Nullable Long number;
+        @Mixin
+        private WindowChoice choice;
 
         abstract void print(WindowReader window) throws IOException;
 
         @Override
         final int run(WindlassClient client) throws IOException {
-            WindowReader window = number == null ? client.latest() : client.window(number, Duration.ZERO);
+            WindowReader window = choice.open(client);
             err().println("Window " + window.summary().window());
             print(window);
             flushRows();
@@ -51,9 +52,13 @@ public final class ReadCommands {
             this.export = export;
         }
 
+        InputStream open(WindowReader window) {
+            return window.csv(export);
+        }
+
         @Override
         final void print(WindowReader window) throws IOException {
-            try (InputStream rows = window.csv(export)) {
+            try (InputStream rows = open(window)) {
                 byte[] buffer = new byte[1 << 16];
                 // Stops when the reader of a pipe has gone.
                 for (int count; !System.out.checkError() && (count = rows.read(buffer)) >= 0; ) {
@@ -204,8 +209,16 @@ public final class ReadCommands {
 
     @Command(name = "labels", description = "Print every account's label.")
     public static final class Labels extends Export {
+        @Option(names = "--format", paramLabel = "F", description = "csv (the default) or parquet.")
+        private LabelsFormat format = LabelsFormat.CSV;
+
         Labels() {
             super(WindowReader.Export.LABELS);
+        }
+
+        @Override
+        InputStream open(WindowReader window) {
+            return format == LabelsFormat.PARQUET ? window.labelsAsParquet() : super.open(window);
         }
     }
 

@@ -51,7 +51,7 @@ final class Upload {
     private void settle(Rows sent, Verdict verdict) {
         tally.accept(verdict.accepted());
         for (Verdict.Rejection rejection : verdict.rejected()) {
-            tally.refuse(FileLinks.line(sent, rejection.index()), rejection.reason(), rejection.explanation());
+            tally.refuse(FileLinks.place(sent, rejection.index()), rejection.reason(), rejection.explanation());
         }
         answered += sent.size();
         tally.progress(
@@ -63,7 +63,7 @@ final class Upload {
             Rows rest = new Rows(FileLinks.WIDTH);
             links.take(rest, Batch.SAFE_LINKS);
             for (int row = 0; row < rest.size(); row++) {
-                tally.refuse(FileLinks.line(rest, row), "future", Pipeline.TOO_FAR_AHEAD);
+                tally.refuse(FileLinks.place(rest, row), "future", Pipeline.TOO_FAR_AHEAD);
             }
         }
     }

@@ -4,6 +4,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.Labels;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.server.CommandFailure;
@@ -13,8 +14,13 @@ import dev.windlass.server.files.LinkFile;
 import dev.windlass.server.files.SortedRows;
 import dev.windlass.server.files.Tally;
 import dev.windlass.server.node.MemoryBudget;
+import dev.windlass.server.parquet.LabelsParquet;
+import dev.windlass.server.text.LabelsCsv;
+import dev.windlass.server.text.LabelsFormat;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -25,10 +31,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Runs a file through the engine inside this process, window by window, and prints the last window's labels. */
+/** Runs files through the engine inside this process, window by window, and prints the last window's labels. */
 @Command(
         name = "components",
-        description = "Print the connected components of a file of links, as account,label rows.",
+        description = "Print the connected components of files of links, as account,label rows.",
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ComponentsCommand implements Callable<Integer> {
@@ -44,8 +50,11 @@ public final class ComponentsCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "FILE", description = LinkFile.DESCRIPTION)
-    private String file;
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = LinkFile.DESCRIPTION)
+    private List<String> files;
+
+    @Option(names = "--format", paramLabel = "F", description = "Of the output: csv (the default) or parquet.")
+    private LabelsFormat format = LabelsFormat.CSV;
 
     @Option(names = "--window", paramLabel = "D", description = "The length of a window. Default: 1d.")
     private Duration window = Duration.ofDays(1);
@@ -60,16 +69,20 @@ public final class ComponentsCommand implements Callable<Integer> {
     private FileOptions options;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         Tally tally = new Tally(spec.commandLine().getErr());
-        try (SortedRows links = LinkFile.read(file, options, LinkFile.Timing.UNIMPORTANT, window, tally);
+        try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.UNIMPORTANT, window, tally);
                 LocalRunner runner = runnerFor(links.size())) {
             if (links.size() == 0 && tally.refused() > 0) {
                 throw new CommandFailure(tally.summary());
             }
             long lastRun = run(links, runner, tally);
             ComponentsReader result = job.reader(runner.open(lastRun));
-            SortedLabels.write(result.labels(0, 1), System.out);
+            Iterator<Labels> sorted = SortedLabels.of(result.labels(0, 1));
+            switch (format) {
+                case CSV -> LabelsCsv.writePages(sorted, System.out);
+                case PARQUET -> LabelsParquet.write(sorted, System.out);
+            }
             if (System.out.checkError()) {
                 throw new CommandFailure("cannot write to standard output");
             }

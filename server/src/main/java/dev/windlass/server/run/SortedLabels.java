@@ -2,20 +2,23 @@ package dev.windlass.server.run;
 
 import dev.windlass.api.RowView;
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.Labels;
-import dev.windlass.server.text.CsvWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.io.OutputStream;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** Writes {@code account,label} rows in the order of the accounts, so that two results can be compared with diff. */
+/** Puts labels in the order of the accounts, so that two results can be compared with diff. */
 final class SortedLabels {
+    private static final int PAGE_ROWS = 8_192;
+
     private SortedLabels() {}
 
-    static void write(Iterator<Labels> source, OutputStream out) {
+    static Iterator<Labels> of(Iterator<Labels> source) {
         List<Labels> pages = new ArrayList<>();
         source.forEachRemaining(pages::add);
         RowView[] accounts = pages.stream().map(page -> page.accounts().rows()).toArray(RowView[]::new);
@@ -32,15 +35,20 @@ final class SortedLabels {
                 places.size(),
                 (left, right) -> AccountId.compare(
                         accounts[pageOf(left)], (int) left, 0, accounts[pageOf(right)], (int) right, 0));
-        CsvWriter csv = new CsvWriter(out);
-        csv.row("account", "label");
+        return IntStream.iterate(0, from -> from < places.size(), from -> from + PAGE_ROWS)
+                .mapToObj(from -> gather(pages, places.subList(from, Math.min(places.size(), from + PAGE_ROWS))))
+                .iterator();
+    }
+
+    private static Labels gather(List<Labels> pages, LongList places) {
+        AccountIds accounts = new AccountIds(places.size());
+        AccountIds labels = new AccountIds(places.size());
         places.forEach((long place) -> {
             Labels page = pages.get(pageOf(place));
-            csv.account(page.accounts(), (int) place);
-            csv.account(page.labels(), (int) place);
-            csv.endRow();
+            accounts.addFrom(page.accounts().rows(), (int) place, 0);
+            labels.addFrom(page.labels().rows(), (int) place, 0);
         });
-        csv.flush();
+        return new Labels(accounts, labels, new long[0]);
     }
 
     private static int pageOf(long place) {

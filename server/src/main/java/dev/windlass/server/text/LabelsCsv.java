@@ -43,6 +43,14 @@ public final class LabelsCsv {
         }
     }
 
+    /** Writes {@code account,label} rows. */
+    public static void writePages(Iterator<Labels> pages, OutputStream out) {
+        CsvWriter csv = new CsvWriter(out);
+        csv.row("account", "label");
+        pages.forEachRemaining(page -> writeRows(page, csv, /* withSizes= */ false));
+        csv.flush();
+    }
+
     /** Writes {@code old_label,label,size} rows. */
     public static void writeMerges(Iterator<Labels> pages, OutputStream out) {
         CsvWriter csv = new CsvWriter(out);

@@ -17,6 +17,7 @@ public final class Times {
 
     private static final Pattern LEAP_SECOND = Pattern.compile("(?<=[0-9]:[0-9]{2}:)60");
     private static final Pattern PAST_NANOSECONDS = Pattern.compile("(?<=:[0-9]{2}\\.[0-9]{9})[0-9]+");
+    private static final Pattern SPACE_FOR_PLUS = Pattern.compile("(:[0-9.]{2,20}) ([0-9]{2}:[0-9]{2})$");
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
     /** Milliseconds from 2001 to 2286 have this many digits. */
@@ -76,6 +77,11 @@ public final class Times {
                             + " is neither whole milliseconds since 1970 nor an RFC 3339 time such as 2026-01-31T12:00:00Z",
                     e);
         }
+    }
+
+    /** Does what {@link #parseMillis(String)} does for a parameter, in which an offset's unescaped + has become a space. */
+    public static long parseMillisInQuery(String text) {
+        return parseMillis(SPACE_FOR_PLUS.matcher(text).replaceFirst("$1+$2"));
     }
 
     /**

@@ -61,6 +61,14 @@ class ConsoleIT {
     }
 
     @Test
+    void aLinkMayNameATimeInPlaceOfAWindow() {
+        browser.open(home + "#ring?account=cust:4410&at=2026-03-05T23:59:00Z");
+
+        browser.await(ACCOUNTS_DRAWN);
+        assertThat(browser.url()).endsWith("window=20517").doesNotContain("at=");
+    }
+
+    @Test
     void anAccountLeadsToItsRingAndToWhyAnotherIsInIt() throws IOException {
         browser.open(home + "#ring?window=" + LAST_SAMPLE_WINDOW);
         browser.enter("main input", "cust:4410");

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.EngineException;
+import dev.windlass.server.CommandRun;
 import dev.windlass.server.support.Caller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,53 @@ class ReadTest extends ServedInMemory {
 
         node.watermark(10 * MINUTE).text();
         node.get("/v1/labels?window=0").problem(410, "no longer kept");
+    }
+
+    @Test
+    void aTimeNamesTheWindowThatHoldsIt() {
+        publish(0, "2,3,0");
+        publish(1, "1,3,60000");
+        publish(2, "0,3,120000");
+
+        for (String time : List.of(
+                "60000", "119999", "1970-01-01T00:01:30Z", "1970-01-01T01:01:30.5+01:00", "1970-01-01%2000:01:00Z")) {
+            for (String read : List.of(
+                    "accounts/3?",
+                    "windows/latest?",
+                    "windows/1?",
+                    "components?",
+                    "components/3/members?",
+                    "components/3/history?",
+                    "path?from=1&to=2&",
+                    "windows/latest/busiest?",
+                    "labels?",
+                    "windows/latest/links?",
+                    "windows/latest/merges?")) {
+                assertThat(node.get("/v1/" + read + "at=" + time).text())
+                        .isEqualTo(node.get("/v1/" + read + "window=1").text());
+            }
+        }
+        assertThat(node.post("/v1/lookup?at=59999", "{\"accounts\": [3]}").text())
+                .contains("\"window\":0", "\"label\":\"2\"");
+        node.get("/v1/accounts/3?at=180000").problem(404, "not published");
+        node.get("/v1/accounts/3?at=noon").problem(400, "'at'");
+        node.get("/v1/accounts/3?at=0&window=0").problem(400, "not both");
+        node.get("/v1/windows/0?at=60000").problem(400, "names window 0");
+        node.get("/v1/events?at=-1").problem(400, "0 or more");
+    }
+
+    @Test
+    void labelsComeAsParquetToo(@TempDir Path folder) {
+        publish(0, "2,3,0\n007,card:é,0");
+        Path file = folder.resolve("labels");
+
+        var reply = node.send(node.request("/v1/labels?format=parquet"), BodyHandlers.ofFile(file));
+
+        assertThat(reply.headers().firstValue("Windlass-Window")).contains("0");
+        assertThat(CommandRun.of("components", file.toString(), "--src=account", "--dst=label")
+                        .out())
+                .isEqualTo("account,label\n2,2\n3,2\n007,007\ncard:é,007\n");
+        node.get("/v1/labels?format=orc").problem(400, "csv or parquet");
     }
 
     @ParameterizedTest

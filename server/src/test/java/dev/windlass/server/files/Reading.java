@@ -44,7 +44,8 @@ record Reading(List<String> links, Rows rows, String told) {
         Tally tally = new Tally(new PrintWriter(told));
         Path file = Files.write(Files.createTempFile("links", ""), bytes);
         Rows rows = new Rows(FileLinks.WIDTH);
-        try (SortedRows sorted = LinkFile.read(file.toString(), options, timing, Duration.ofDays(100_000), tally)) {
+        try (SortedRows sorted =
+                LinkFile.read(List.of(file.toString()), options, timing, Duration.ofDays(100_000), tally)) {
             while (sorted.hasNext()) {
                 sorted.take(rows, Integer.MAX_VALUE);
             }

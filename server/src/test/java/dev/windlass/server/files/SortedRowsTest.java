@@ -40,7 +40,7 @@ class SortedRowsTest {
             long time = random.nextLong(-5_000, 40_000);
             Entry entry =
                     new Entry(Math.floorDiv(time, 1_000), entries.size(), random.nextInt(4) == 0 ? "id" + time : "");
-            rows.set(rows.add(time), FileLinks.LINE, entry.line());
+            rows.set(rows.add(time), FileLinks.PLACE, entry.line());
             rows.appendBytes(entry.text().getBytes(UTF_8), 0, entry.text().length());
             entries.add(entry);
         }
@@ -54,7 +54,7 @@ class SortedRowsTest {
             Rows rows = new Rows(FileLinks.WIDTH);
             sorted.take(rows, 1 + random.nextInt(500));
             for (int row = 0; row < rows.size(); row++) {
-                taken.add(new Entry(window, FileLinks.line(rows, row), new String(rows.copyBytes(row), UTF_8)));
+                taken.add(new Entry(window, FileLinks.place(rows, row), new String(rows.copyBytes(row), UTF_8)));
             }
         }
         return taken;

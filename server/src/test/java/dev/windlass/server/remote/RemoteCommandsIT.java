@@ -98,6 +98,11 @@ class RemoteCommandsIT {
         assertThat(ingest.exitCode()).isEqualTo(Tally.SOME_REFUSED);
         assertThat(windlass("account", "x3", "x9").out()).isEqualTo("account,label,size\nx3,\" x,2\",3\nx9,,0\n");
         assertThat(windlass("account", "x3", "--window", "10").out()).endsWith("x3,x/1,2\n");
+        assertThat(windlass("account", "x3", "--at", "1970-01-01T00:10:59Z").out())
+                .endsWith("x3,x/1,2\n");
+        assertThat(windlass("labels", "--format", "parquet").out())
+                .startsWith("PAR1")
+                .endsWith("PAR1");
         assertThat(windlass("members", "x/1").out().lines()).hasSize(4).contains("x3,\" x,2\"");
         assertThat(windlass("path", "x3", " x,2").out())
                 .isEqualTo("src,dst,time,kind\nx3,x/1,600000,device\nx/1,\" x,2\",660000,card\n");
@@ -111,6 +116,28 @@ class RemoteCommandsIT {
 
     @Test
     @Order(3)
+    void filesThatOverlapInTimeGoInTogetherAndOneThatComesTooLateIsNamed() throws IOException {
+        Path[] files = new Path[3];
+        for (int file = 0; file < files.length; file++) {
+            String src = "file" + file + ":";
+            files[file] = Files.writeString(
+                    folder.resolve("part-" + file + ".csv"),
+                    IntStream.range(0, 100)
+                            .mapToObj(row -> src + row + ",hub:1," + (20 + row % 10) * MINUTE + "\n")
+                            .collect(joining("", "src,dst,time\n", "")));
+        }
+
+        CommandRun both = windlass("ingest", files[0].toString(), files[1].toString());
+        CommandRun again = windlass("ingest", files[1].toString(), files[0].toString());
+        CommandRun third = windlass("ingest", files[2].toString());
+
+        assertThat(List.of(both.out(), again.out())).allMatch(out -> out.contains("200 accepted, 0 refused"));
+        assertLinksInEach(20, 30, 20);
+        assertThat(third.err()).contains("Most of " + files[2] + " is late: 100 of 100 rows", "in one command");
+    }
+
+    @Test
+    @Order(4)
     void aKilledIngestOfAnUnsortedFileRunsAgainAndCountsNothingTwice() throws IOException {
         Random random = new Random(1);
         Path file = Files.writeString(
@@ -131,7 +158,7 @@ class RemoteCommandsIT {
 
     /** The heap decides how the file is sorted and how many batches are under way, and must not decide what they hold. */
     @Test
-    @Order(4)
+    @Order(5)
     void ingestsWithHeapsOfAnySizeSendTheSameBatches() throws IOException {
         Path file = Files.writeString(
                 folder.resolve("texts.csv"),
@@ -150,7 +177,7 @@ class RemoteCommandsIT {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void aRealGraphInOneMinuteWindowsHasTheLabelsThatComponentsGives() throws IOException {
         Path whole = ROOT.resolve("../shared/data/soc-sign-bitcoinotc.csv");
         assumeTrue(Files.exists(whole));
@@ -168,7 +195,7 @@ class RemoteCommandsIT {
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void afterGoingLiveAFileIsSentWithoutMovingTheClock() throws IOException {
         assertThat(windlass("go-live").exitCode()).isZero();
         RunningCluster.await("the wall clock", () -> windlass("status").out().contains("wall"));

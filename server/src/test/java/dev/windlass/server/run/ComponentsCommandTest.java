@@ -55,6 +55,29 @@ class ComponentsCommandTest {
     }
 
     @Test
+    void filesOfAnyFormatsAreOneStream(@TempDir Path files) throws IOException {
+        Path first = Files.writeString(files.resolve("a.csv"), "time;dst;src\n5;3;9\n6;;9\n");
+        Path second = Files.writeString(files.resolve("b.jsonl"), "{\"src\": 9, \"dst\": 2}\n");
+
+        CommandRun run = CommandRun.of(
+                "components", "src/test/resources/parquet/snappy.parquet", second.toString(), first.toString());
+
+        assertThat(run.out()).isEqualTo("account,label\n1,1\n2,1\n3,1\n9,1\n007,1\ncard:é,1\n");
+        assertThat(run.err()).contains("7 rows read: 5 accepted, 1 refused");
+        assertThat(run.err()).contains(first + ", line 3: invalid: dst is empty");
+    }
+
+    @Test
+    void twoKindsOfIdAreComparedAcrossFiles(@TempDir Path files) throws IOException {
+        Path first = Files.writeString(files.resolve("a.csv"), "user_id,card_id\n1,100\n");
+        Path second = Files.writeString(files.resolve("b.csv"), "card_id,user_id\n200,100\n");
+
+        assertThat(CommandRun.of("components", first.toString(), second.toString())
+                        .err())
+                .contains("two kinds of id");
+    }
+
+    @Test
     void printsLabelsInOrderAndSaysWhenRowsWereRefused() throws IOException {
         CommandRun run = run("src,dst,time\nb,\"a,1\",2024-03-01\n007,10,1969-01-01\n7,7,2024-01-01\n8,,2024-01-01\n");
 

@@ -1,0 +1,22 @@
+package dev.windlass.server.files;
+
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** An open file of any format, which is read once from its start to its end. */
+interface Table extends Closeable {
+    Layout layout();
+
+    /**
+     * Returns the next rows, or null at the end of the file. Later ones are read ahead, so every call must have the same
+     * arguments.
+     *
+     * @param width the number of a record's fields
+     */
+    @Nullable
+    Section next(Section.Reader reader, int width) throws IOException;
+
+    /** Returns how far the reading has come, such as " (40%)", or nothing if the size is unknown. */
+    String shareRead();
+}
