@@ -24,7 +24,7 @@ export function isRunning(node) {
 
 /** Says what the next window waits for, with any time written as the page writes others. */
 export function waitsFor(status) {
-  return status.blocked_by.replace(/(?<=open until (?:the watermark reaches )?)\d+\b/, (millis) => `${time(Number(millis))} UTC`);
+  return status.blocked_by.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, (iso) => `${time(Date.parse(iso))} UTC`);
 }
 
 /** Returns the figure for the age of a window's data, which `showHealth` keeps counting, or null if it has no age. */

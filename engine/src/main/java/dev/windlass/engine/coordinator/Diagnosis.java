@@ -9,6 +9,7 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.SlowNode;
 import dev.windlass.engine.state.CarriedState;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -213,11 +214,12 @@ record Diagnosis(
             return "Window " + window + " is closed, and about to be run or committed";
         }
         if (control.watermark().clock() == ClockMode.MANUAL) {
-            return "Window " + window + " is open until the watermark reaches " + settings.startOf(window + 1);
+            return "Window " + window + " is open until the watermark reaches "
+                    + Instant.ofEpochMilli(settings.startOf(window + 1));
         }
         long dueAt = settings.startOf(window + 1) + settings.grace().toMillis();
         if (clusterTime < dueAt) {
-            return "Window " + window + " is open until " + dueAt;
+            return "Window " + window + " is open until " + Instant.ofEpochMilli(dueAt);
         }
         return "Window " + window + " is held open "
                 + control.holds()

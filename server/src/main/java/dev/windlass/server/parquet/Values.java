@@ -65,7 +65,7 @@ final class Values {
                 byte[] bytes = reader.getBinaryValues();
                 int[] starts = reader.getBinaryStarts();
                 int[] ends = reader.getBinaryEnds();
-                yield row -> binary(ByteBuffer.wrap(bytes, starts[row], ends[row] - starts[row]), column);
+                yield row -> binary(bytes, starts[row], ends[row], column);
             }
         };
     }
@@ -87,7 +87,8 @@ final class Values {
         };
     }
 
-    private static String binary(ByteBuffer value, ColumnSchema column) {
+    private static String binary(byte[] bytes, int start, int end, ColumnSchema column) {
+        ByteBuffer value = ByteBuffer.wrap(bytes, start, end - start);
         if (column.type() == PhysicalType.INT96) {
             // Spark's and Hive's timestamp: nanoseconds into the day, and then a Julian day.
             LocalDateTime time = EPOCH.plusNanos(
@@ -95,17 +96,15 @@ final class Values {
                     .plusDays((long) value.getInt() - JULIAN_DAY_OF_EPOCH);
             return ISO_LOCAL_DATE_TIME.format(time) + "Z";
         }
-        byte[] bytes = value.array();
         return switch (column.logicalType()) {
             case LogicalType.UuidType _ -> new UUID(value.getLong(), value.getLong()).toString();
             case LogicalType.DecimalType decimal ->
-                new BigDecimal(new BigInteger(bytes, value.position(), value.remaining()), decimal.scale())
-                        .toPlainString();
+                new BigDecimal(new BigInteger(bytes, start, end - start), decimal.scale()).toPlainString();
             // Older programs write text with no type, but never at a fixed length.
             case null, default ->
                 column.type() == PhysicalType.BYTE_ARRAY
-                        ? new String(bytes, value.position(), value.remaining(), UTF_8)
-                        : HexFormat.of().formatHex(bytes, value.position(), value.limit());
+                        ? new String(bytes, start, end - start, UTF_8)
+                        : HexFormat.of().formatHex(bytes, start, end);
         };
     }
 
