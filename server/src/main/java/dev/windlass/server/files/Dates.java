@@ -1,5 +1,6 @@
 package dev.windlass.server.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 import static java.time.temporal.ChronoField.YEAR;
 
@@ -35,6 +36,8 @@ final class Dates {
     private static final Pattern DATE = Pattern.compile("(\\d{4}[-/]\\d\\d?[-/]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}"
             + "|\\d\\d?(/\\d\\d?/|[- ][A-Za-z]{3,9}[- ])(\\d\\d){1,2}|[A-Za-z]{3,9} \\d\\d?,? \\d{4})([T ,].*)?");
     private static final Pattern ANY_ORDER = Pattern.compile("([0-9]{1,2})[-/]([0-9]{1,2})[-/]([0-9]{2,4}).*");
+    private static final Pattern TIME_OF_DAY =
+            Pattern.compile("(?i)[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]+)?)?( ?[AP]M)?");
     private static final Pattern DIGITS_ONLY =
             Pattern.compile("(19|20)[0-9]{2}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])([0-9]{6})?");
 
@@ -53,7 +56,7 @@ final class Dates {
     }
 
     static boolean looksLikeTimeOfDay(String value) {
-        return value.matches("(?i)[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]+)?)?( ?[AP]M)?");
+        return TIME_OF_DAY.matcher(value).matches();
     }
 
     /** Tells whether a number could be a date such as 20240131, perhaps with six digits for the time of day. */
@@ -99,6 +102,10 @@ final class Dates {
     }
 
     boolean canParse(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        if (IsoTimes.parse(bytes, 0, bytes.length, zone) != IsoTimes.NOT_ISO) {
+            return true;
+        }
         ParsePosition position = new ParsePosition(0);
         return format.parseUnresolved(text, position) != null && position.getIndex() == text.length();
     }

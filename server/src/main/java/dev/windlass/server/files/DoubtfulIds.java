@@ -32,6 +32,10 @@ final class DoubtfulIds {
 
     /** Also in brackets, escaped, and after a prefix that was put before whatever the column held, as in card:None. */
     static boolean isPlaceholder(String id) {
+        // Most values end in a digit from 1 to 9, and no placeholder does.
+        if (!id.isEmpty() && id.charAt(id.length() - 1) > '0' && id.charAt(id.length() - 1) <= '9') {
+            return false;
+        }
         String word = StringUtils.strip(id.substring(id.lastIndexOf(':') + 1), WRAPPING);
         return PLACEHOLDERS.contains(word.toLowerCase(Locale.ROOT).replace("\\\\", "\\"))
                 || word.equals(NOT_A_TIME)

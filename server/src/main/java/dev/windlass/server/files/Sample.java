@@ -100,7 +100,12 @@ record Sample(
     /** Tells whether over half of a column's values pass a test. */
     boolean mostly(int column, Predicate<String> test) {
         List<String> values = values(column);
-        return 2 * values.stream().filter(test).count() > values.size();
+        int needed = values.size() / 2 + 1;
+        // It stops once the answer is certain. With a thousand small files, this is most of the work.
+        for (int left = values.size(); needed > 0 && needed <= left; left--) {
+            needed -= test.test(values.get(left - 1)) ? 1 : 0;
+        }
+        return needed == 0;
     }
 
     /** Returns how many different values are in both of two columns. */
