@@ -88,7 +88,7 @@ final class ContractionLoop implements Loop {
         if (step.number() == ANSWERING) {
             horizon.learn(step);
             // A small pass goes to the solver whole, so its traces need not wait for the edges.
-            intake.answer(step, isFewLeft(step), toTrace);
+            intake.answer(step, isFewLeft(step) ? toTrace : null);
             remainder.trace(step, toTrace);
             step.contribute(OPEN_EDGES, intake.waiting());
             return;

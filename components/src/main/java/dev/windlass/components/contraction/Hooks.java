@@ -82,22 +82,11 @@ final class Hooks {
         Rows early = new Rows(Edge.WIDTH);
         for (Rows proposals : batches) {
             long[] aboves = Handle.storedAbove(forest, proposals);
-            for (int row = 0; row < aboves.length; row++) {
-                long near = proposals.get(row, Edge.NEAR);
-                if (Handle.isSameAccount(aboves[row], near)) {
-                    offer(aboves[row], proposals, row, passedOn, askers);
-                } else if (proposals.get(row, Edge.TIME) > horizon
-                        || Forest.hook(forest, Keys.addressIndex(near)) < firstHook) {
-                    passOn(aboves[row], proposals, row, passedOn);
-                } else {
-                    early.addCopy(proposals, row);
-                }
-            }
+            passAttached(proposals, aboves, forest, horizon, firstHook, passedOn, early);
+            offerAll(proposals, aboves, passedOn, askers);
         }
         load(step, early);
-        for (int row = 0; row < early.size(); row++) {
-            offer(edges.get(find(early.get(row, Edge.NEAR)), Edge.NEAR), early, row, passedOn, askers);
-        }
+        offerAll(early, loadedHandles(early), passedOn, askers);
     }
 
     /** Reads the hooks that earlier passes over this window stored for the accounts in field 0 of some rows. */
@@ -194,6 +183,37 @@ final class Hooks {
         accounts.reserve(proposals);
         edges.reserve(proposals);
         jumping.reserve(proposals);
+    }
+
+    /** Passes on the edges that are later than an attached account's hook. Those that may not be are {@code early}. */
+    private static void passAttached(
+            Rows proposals, long[] aboves, TableView forest, long horizon, int firstHook, Rows passedOn, Rows early) {
+        for (int row = 0; row < aboves.length; row++) {
+            long near = proposals.get(row, Edge.NEAR);
+            if (Handle.isSameAccount(aboves[row], near)) {
+                continue;
+            }
+            if (proposals.get(row, Edge.TIME) > horizon || Forest.hook(forest, Keys.addressIndex(near)) < firstHook) {
+                passOn(aboves[row], proposals, row, passedOn);
+            } else {
+                early.addCopy(proposals, row);
+            }
+        }
+    }
+
+    private long[] loadedHandles(Rows proposals) {
+        long[] handles = new long[proposals.size()];
+        Arrays.setAll(handles, row -> edges.get(find(proposals.get(row, Edge.NEAR)), Edge.NEAR));
+        return handles;
+    }
+
+    /** Offers each proposal whose near end is the account of the true handle beside it. */
+    private void offerAll(Rows proposals, long[] handles, Rows passedOn, Outbox askers) {
+        for (int row = 0; row < handles.length; row++) {
+            if (Handle.isSameAccount(handles[row], proposals.get(row, Edge.NEAR))) {
+                offer(handles[row], proposals, row, passedOn, askers);
+            }
+        }
     }
 
     /** Takes one step of {@link JoinTree#add}, at the account whose true handle is given. */

@@ -16,6 +16,7 @@ import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one partition's links between ids into {@linkplain Edge edges} between handles, in three supersteps. */
 final class Intake {
@@ -71,26 +72,13 @@ final class Intake {
         step.contribute(Horizon.LATEST_TIME, latestTime);
     }
 
-    /** Answers the questions. In a pass that goes to the solver whole, it also adds where each edge will start to {@code ends}. */
-    void answer(Superstep step, boolean isSmallPass, Rows ends) {
+    /** Answers the questions. For a pass that goes to the solver whole, it also lists the handles at which edges will start. */
+    void answer(Superstep step, @Nullable Rows smallPassEnds) {
         Table accounts = step.table(Forest.ACCOUNTS);
         int firstHook = Joins.firstOfWindow(step);
         Outbox askers = step.outbox(ANSWERS);
         for (Rows questions : step.inbox(QUESTIONS)) {
-            int[] slots = accounts.insertKeysOf(questions);
-            for (int row = 0; row < slots.length; row++) {
-                long account = Keys.address(context.partition(), slots[row]);
-                long above = Handle.storedAbove(accounts, account);
-                if (!Handle.isSameAccount(above, account) && Forest.hook(accounts, slots[row]) >= firstHook) {
-                    account = Handle.ofAttached(accounts, account);
-                    // Its trace starts before any link's time is known here, and so takes no short cut.
-                    above = isSmallPass ? account : above;
-                }
-                askers.send(questions.get(row, Endpoints.REPLY_TO), account, above);
-                if (isSmallPass) {
-                    ends.add(above);
-                }
-            }
+            answer(questions, accounts, firstHook, askers, smallPassEnds);
         }
     }
 
@@ -106,6 +94,23 @@ final class Intake {
             addEdge(link, answers, links.get(link, TIME) > horizon, edges);
         }
         links.clear();
+    }
+
+    private void answer(Rows questions, Table accounts, int firstHook, Outbox askers, @Nullable Rows smallPassEnds) {
+        int[] slots = accounts.insertKeysOf(questions);
+        for (int row = 0; row < slots.length; row++) {
+            long account = Keys.address(context.partition(), slots[row]);
+            long above = Handle.storedAbove(accounts, account);
+            if (!Handle.isSameAccount(above, account) && Forest.hook(accounts, slots[row]) >= firstHook) {
+                account = Handle.ofAttached(accounts, account);
+                // A small pass's traces start before any link's time is known here, and so take no short cut.
+                above = smallPassEnds == null ? above : account;
+            }
+            askers.send(questions.get(row, Endpoints.REPLY_TO), account, above);
+            if (smallPassEnds != null) {
+                smallPassEnds.add(above);
+            }
+        }
     }
 
     private void addEdge(int link, Answers answers, boolean isPastHorizon, Rows edges) {
