@@ -1,6 +1,6 @@
 # The shape of the contraction loop
 
-This is the first design. Its phases were [later overlapped](fewer-supersteps.md).
+This is the first design. Its phases were [later overlapped](fewer-supersteps.md), and its hooks [later chosen by time](the-links-that-joined.md).
 
 At 200 nodes a superstep costs about 10 ms even when empty, and at five nodes the cost is CPU for each message. So the
 loop had to take few supersteps and few messages, with no partition receiving a giant's or a hub's traffic. Figures are

@@ -1,5 +1,7 @@
 # Showing a pair's earliest link without keeping every link
 
+This design was [replaced](the-links-that-joined.md). Windows that it published are still read as described here.
+
 ## Problem
 
 With one-day windows, `ann,dev` at 09:00 and again at 18:00 in a second batch came back as "first joined at 18:00". A root is

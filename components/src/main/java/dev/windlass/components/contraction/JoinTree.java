@@ -11,7 +11,6 @@ import java.util.Arrays;
  * <p>Each node is hooked under a higher one by at most one edge. An edge goes to its lower end. If that has a hook already, the
  * earlier of the two stays. The later one goes on between the two targets, which the earlier one joins to the node, and is dropped once
  * its ends meet. No step changes which nodes are joined by any given time, so the links that remain are those that joined.
- * This is the stitching of Ding, Gu and Sun's transformed spanning trees (2025).
  */
 final class JoinTree {
     static final int NONE = -1;

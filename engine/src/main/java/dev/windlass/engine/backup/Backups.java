@@ -59,7 +59,7 @@ public final class Backups {
 
     /** Returns the shape that a backup would have here, where the job may have gained archives. */
     public Shape shapeOnceRestored(Head head) {
-        return head.shape().withArchivesOf(node.catalog().job());
+        return head.shape().withGainsOf(node.catalog().job());
     }
 
     /** Returns the first window that this cluster has ever held, as far as this node has heard. */

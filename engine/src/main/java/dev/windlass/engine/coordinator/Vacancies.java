@@ -141,7 +141,7 @@ final class Vacancies {
         Control initial = Control.initial(shape, node.settings().clock());
         Cell<Control> cell = Cell.read(fibers, node.platform().metadata(), Control.KEY, Control.FORMAT, initial);
         shape.requireSameAs(
-                cell.value().plan().shape().withArchivesOf(node.catalog().job()));
+                cell.value().plan().shape().withGainsOf(node.catalog().job()));
         if (term > 0 && cell.value().term() > term) {
             turnover.fail();
         }

@@ -26,7 +26,7 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
     }
 
     /** Returns the shape that data of this one has once a job has opened it: what it lacks and may gain starts empty. */
-    public Shape withArchivesOf(JobPlan job) {
+    public Shape withGainsOf(JobPlan job) {
         Stream<String> gained = Stream.concat(
                 job.declared(ArchiveSpec.class).stream().map(Shape::entry),
                 job.declared(TableSpec.class).stream()

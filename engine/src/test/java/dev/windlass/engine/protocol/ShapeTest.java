@@ -22,22 +22,22 @@ class ShapeTest {
 
     @Test
     void dataMayLackAnArchiveOfTheJob() {
-        assertThat(shape("totals[2]").withArchivesOf(JOB)).isEqualTo(CURRENT);
-        assertThat(CURRENT.withArchivesOf(JOB)).isEqualTo(CURRENT);
+        assertThat(shape("totals[2]").withGainsOf(JOB)).isEqualTo(CURRENT);
+        assertThat(CURRENT.withGainsOf(JOB)).isEqualTo(CURRENT);
     }
 
     @Test
     void aGainedTableALostArchiveAndAnotherWidthStillDiffer() {
         assertThat(List.of(shape("log[3]"), shape("log[3]", "old[1]", "totals[2]"), shape("log[2]", "totals[2]")))
-                .allSatisfy(stored -> assertThat(stored.withArchivesOf(JOB)).isNotEqualTo(CURRENT));
+                .allSatisfy(stored -> assertThat(stored.withGainsOf(JOB)).isNotEqualTo(CURRENT));
     }
 
     @Test
     void dataMayLackATableThatMayStartEmpty() {
         JobPlan job = new JobPlan(JOB.input(), List.of(), List.of(new TableSpec("totals", 2).startingEmpty()));
 
-        assertThat(shape("log[3]").withArchivesOf(job)).isEqualTo(CURRENT);
-        assertThat(shape("log[3]", "totals[1]").withArchivesOf(job)).isNotEqualTo(CURRENT);
+        assertThat(shape("log[3]").withGainsOf(job)).isEqualTo(CURRENT);
+        assertThat(shape("log[3]", "totals[1]").withGainsOf(job)).isNotEqualTo(CURRENT);
     }
 
     private static Shape shape(String... state) {
