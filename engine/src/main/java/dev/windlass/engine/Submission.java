@@ -10,13 +10,14 @@ import dev.windlass.api.Rows;
  * @param records rows of the job's source, each with its time in field 0, in at most {@link #MAX_BYTES}
  * @param note kept with the verdict, for whatever the caller decided about the request and could not decide again
  * @param untilTime on the manual clock, records before this time are not too far in the future, however far they are
+ * @param reading a positive hash of how the request became these records, by rules that a later release or job may change
  */
-public record Submission(String key, long fingerprint, Rows records, byte[] note, long untilTime) {
+public record Submission(String key, long fingerprint, Rows records, byte[] note, long untilTime, int reading) {
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
 
     /** Creates a submission with the usual limit on future records. */
     public Submission(String key, long fingerprint, Rows records, byte[] note) {
-        this(key, fingerprint, records, note, Long.MIN_VALUE);
+        this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING);
     }
 }

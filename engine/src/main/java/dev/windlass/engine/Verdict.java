@@ -5,8 +5,15 @@ package dev.windlass.engine;
  * untilTime} were too far in the future, and all others were accepted.
  *
  * @param note the note of the submission that was logged, which may be an earlier one with the same key
+ * @param reading that of the same submission, or one of the two constants
  */
-public record Verdict(long fromTime, long untilTime, byte[] note) {
+public record Verdict(long fromTime, long untilTime, byte[] note, int reading) {
+    /** The submitter gave none. */
+    public static final int NO_READING = 0;
+
+    /** Release 0.2.0 or an earlier one has logged the submission. */
+    public static final int READING_OF_FIRST_RELEASES = -1;
+
     public boolean accepts(long time) {
         return time >= fromTime && time < untilTime;
     }

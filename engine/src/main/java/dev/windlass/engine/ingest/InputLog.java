@@ -264,7 +264,8 @@ public final class InputLog implements AutoCloseable {
         return new Verdict(
                 settings.startOf(progress.firstOpen()),
                 Math.min(untilTime, settings.startOf(EngineSettings.LAST_WINDOW + 1)),
-                submission.note());
+                submission.note(),
+                submission.reading());
     }
 
     /** A record whose append fails stays in flight for good: it may be in the journal, so its window is not sealed. */

@@ -1,5 +1,7 @@
 package dev.windlass.engine.released;
 
+import static dev.windlass.engine.Verdict.READING_OF_FIRST_RELEASES;
+
 import dev.windlass.api.Rows;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,11 +22,17 @@ final class JournalRecords {
                 end = Math.min(first + (first < BUNDLE_WINDOWS ? 1 : BUNDLE_WINDOWS), accepted.size());
                 parts.add(Part.of(accepted.subList(first, end)));
             }
-            return new UpgradedInput(decision, parts);
+            return new UpgradedInput(decision.upgrade(), parts);
         }
     }
 
-    record Decision(String key, long fingerprint, long decidedAt, long lastWindow, Verdict verdict) {}
+    record Decision(String key, long fingerprint, long decidedAt, long lastWindow, Verdict verdict) {
+        UpgradedDecision upgrade() {
+            var marked = new UpgradedVerdict(
+                    verdict.fromTime(), verdict.untilTime(), verdict.note(), READING_OF_FIRST_RELEASES);
+            return new UpgradedDecision(key, fingerprint, decidedAt, lastWindow, marked);
+        }
+    }
 
     record Verdict(long fromTime, long untilTime, byte[] note) {}
 
@@ -32,7 +40,13 @@ final class JournalRecords {
 
     record DeniedNote(Rows accounts) {}
 
-    record InputCheckpoint(long position, List<Decision> decisions, List<Extent> extents) {}
+    record InputCheckpoint(long position, List<Decision> decisions, List<Extent> extents) implements Released.Outdated {
+        @Override
+        public Record upgrade() {
+            return new UpgradedCheckpoint(
+                    position, decisions.stream().map(Decision::upgrade).toList(), extents);
+        }
+    }
 
     record Extent(long window, Span span, long bytes) {}
 
@@ -67,7 +81,13 @@ final class JournalRecords {
 
     record BackupPage(long window, int partition, long position, long next, WindowChanges rows) {}
 
-    private record UpgradedInput(Decision decision, List<Part> accepted) {}
+    record UpgradedDecision(String key, long fingerprint, long decidedAt, long lastWindow, UpgradedVerdict verdict) {}
+
+    record UpgradedVerdict(long fromTime, long untilTime, byte[] note, int reading) {}
+
+    private record UpgradedCheckpoint(long position, List<UpgradedDecision> decisions, List<Extent> extents) {}
+
+    private record UpgradedInput(UpgradedDecision decision, List<Part> accepted) {}
 
     private record Part(long firstWindow, long lastWindow, Rows rows) {
         static Part of(List<WindowRows> windows) {

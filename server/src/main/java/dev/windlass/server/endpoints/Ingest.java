@@ -30,6 +30,11 @@ record Ingest(Backend backend) {
     private static final String KEY_HEADER = "Idempotency-Key";
     private static final int MAX_KEY_BYTES = 128;
 
+    private static final String READ_OTHERWISE =
+            "This batch was stored by an earlier release or job, which may have found other"
+                    + " links in it invalid, so its verdict cannot be repeated. This request has added nothing."
+                    + " Look its links up in /v1/windows/W/links, and send any that are missing under a new key";
+
     /** On their way to the ledgers batches are in a node's heap several times, coming, going and waiting. */
     private static final int HEAP_PER_BATCH_BYTE = 8;
 
@@ -70,8 +75,11 @@ record Ingest(Backend backend) {
         // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
         int copies = now.denied().isEmpty() ? 2 : 3;
         call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
-        Verdict verdict = engine.submit(
-                new Submission(key, received.fingerprint(), now.allowed(batch.rows()), now.note(), until));
+        Verdict verdict = engine.submit(new Submission(
+                key, received.fingerprint(), now.allowed(batch.rows()), now.note(), until, batch.reading()));
+        if (!batch.isCoveredBy(verdict)) {
+            throw new Problem(422, READ_OTHERWISE);
+        }
         // The verdict may be that of an earlier request with this key, which met another list.
         BitSet denied = Arrays.equals(verdict.note(), now.note())
                 ? now.denied()

@@ -1,6 +1,7 @@
 package dev.windlass.server.links;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -38,6 +39,7 @@ public final class Batch {
 
     private final LongConsumer makeRoom;
     private long coveredBytes;
+    private boolean plain = true;
 
     /** {@code makeRoom} is told how much memory the batch may need in all, before it does. */
     Batch(int width, long maxBytes, LongConsumer makeRoom) {
@@ -58,6 +60,29 @@ public final class Batch {
     /** Returns the number of links, valid or not. */
     public int size() {
         return rows.size() + invalid.size();
+    }
+
+    /** Returns a positive hash of which links are invalid. It is stored with each verdict, so it must never change. */
+    public int reading() {
+        int hash = 0;
+        for (Invalid link : invalid) {
+            hash = 31 * hash + link.index() + 1;
+        }
+        return invalid.isEmpty() ? 1 : 2 + Math.floorMod(hash, Integer.MAX_VALUE - 1);
+    }
+
+    /** Tells whether a verdict, which may be from an earlier request with the same body, is on the very links that are valid now. */
+    public boolean isCoveredBy(Verdict verdict) {
+        return switch (verdict.reading()) {
+            case Verdict.NO_READING -> true;
+            case Verdict.READING_OF_FIRST_RELEASES -> plain && invalid.isEmpty();
+            default -> verdict.reading() == reading();
+        };
+    }
+
+    /** Notes a time in words or a field that is not read. Release 0.2.0 had other rules for both. */
+    void noteNotPlain() {
+        plain = false;
     }
 
     /** Returns the memory that the invalid links take. */

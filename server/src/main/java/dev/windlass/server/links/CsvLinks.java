@@ -18,6 +18,7 @@ final class CsvLinks {
     private static final int DST = 1;
     private static final int TIME = 2;
     private static final int KIND = 3;
+    private static final int SHORTEST_TIME_IN_WORDS = "1970-01-01T00:00Z".length();
     private static final int REQUIRED_FIELDS = 3;
 
     private final byte[] body;
@@ -55,6 +56,9 @@ final class CsvLinks {
             }
             if (textAfterQuote) {
                 throw new IllegalArgumentException("Text follows the closing quote of a field");
+            }
+            if (lengths[TIME] >= SHORTEST_TIME_IN_WORDS) {
+                batch.noteNotPlain();
             }
             LinkRows.add(
                     batch.rows(),

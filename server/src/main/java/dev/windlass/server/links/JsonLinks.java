@@ -16,6 +16,7 @@ public final class JsonLinks {
     private @Nullable AccountId dst;
     private @Nullable Long time;
     private String kind = "";
+    private boolean plain = true;
 
     private JsonLinks(LinkFields fields) {
         this.fields = fields;
@@ -33,7 +34,11 @@ public final class JsonLinks {
                 position++;
             }
             try {
-                Link.FORMAT.write(read(body, lineStart, position, LinkFields.STANDARD, null), batch.rows());
+                JsonLinks line = read(body, lineStart, position, LinkFields.STANDARD);
+                Link.FORMAT.write(line.link(null), batch.rows());
+                if (!line.plain) {
+                    batch.noteNotPlain();
+                }
             } catch (IllegalArgumentException e) {
                 batch.addInvalid(e);
             }
@@ -48,13 +53,13 @@ public final class JsonLinks {
      * @throws IllegalArgumentException if it is not a valid link, with a message that a user can be shown
      */
     public static Link readOne(byte[] text, LinkFields fields, @Nullable Long defaultTime) {
-        return read(text, Encoding.textStart(text), text.length, fields, defaultTime);
+        return read(text, Encoding.textStart(text), text.length, fields).link(defaultTime);
     }
 
-    private static Link read(byte[] text, int start, int end, LinkFields fields, @Nullable Long defaultTime) {
+    private static JsonLinks read(byte[] text, int start, int end, LinkFields fields) {
         JsonLinks parts = new JsonLinks(fields);
         Json.readObject(text, start, end - start, (name, value) -> parts.readField(fields.root(), name, value));
-        return parts.link(defaultTime);
+        return parts;
     }
 
     private void readField(Nested object, String name, JsonParser value) {
@@ -62,6 +67,7 @@ public final class JsonLinks {
             case Part part -> readPart(part, value);
             case Nested inner -> readObject(inner, value);
             case null -> {
+                plain = false;
                 if (Deletions.isOperation(name) && value.currentToken() == JsonToken.VALUE_STRING) {
                     Deletions.refuse(value.getString());
                 }
@@ -83,6 +89,7 @@ public final class JsonLinks {
     private void readPart(Part part, JsonParser value) {
         String name = fields.nameOf(part);
         boolean isNull = value.currentToken() == JsonToken.VALUE_NULL;
+        plain &= part != Part.TIME || value.currentToken() != JsonToken.VALUE_STRING;
         switch (part) {
             case SRC -> src = JsonValues.account(name, value);
             case DST -> dst = JsonValues.account(name, value);

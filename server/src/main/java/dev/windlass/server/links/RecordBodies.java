@@ -44,6 +44,7 @@ public record RecordBodies(InputColumns input) {
             if (encoding == Encoding.CSV) {
                 readCsv(text, batch);
             } else {
+                batch.noteNotPlain();
                 text.lines().filter(line -> !line.isBlank()).forEach(line -> add(batch, () -> jsonValues(line)));
             }
         } catch (UncheckedIOException | IOException e) {
@@ -109,6 +110,9 @@ public record RecordBodies(InputColumns input) {
             String time = texts.apply(InputColumns.TIME);
             if (time == null) {
                 throw new IllegalArgumentException("time is missing");
+            }
+            if (time.contains(":")) {
+                batch.noteNotPlain();
             }
             input.addTexts(batch.rows(), Times.parseMillis(time), texts);
         } catch (IllegalArgumentException e) {

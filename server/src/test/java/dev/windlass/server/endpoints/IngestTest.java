@@ -9,8 +9,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Verdict;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
+import dev.windlass.server.links.Encoding;
 import dev.windlass.server.support.Caller.Answer;
 import java.io.ByteArrayInputStream;
 import java.net.Socket;
@@ -65,6 +67,34 @@ class IngestTest extends ServedInMemory {
 
         node.csv("k", "1,2,3").problem(422, "another request");
         node.links("k", BINARY, body).problem(422, "another request");
+    }
+
+    @Test
+    void aVerdictOfTheFirstReleasesIsRepeatedOnlyForABodyThatTheyReadAlike() {
+        engine.storedReading = _ -> Verdict.READING_OF_FIRST_RELEASES;
+        String json = "application/x-ndjson";
+        String link = "{\"src\": 1, \"dst\": 2, \"time\": 3";
+
+        assertThat(node.csv("csv", "a,b,3").json().get("accepted").asInt()).isOne();
+        assertThat(node.links("json", json, (link + "}").getBytes(UTF_8))
+                        .json()
+                        .get("accepted")
+                        .asInt())
+                .isOne();
+        node.links("nan", json, (link + ", \"score\": NaN}").getBytes(UTF_8)).problem(422, "earlier release");
+        node.links("op", json, (link + ", \"op\": \"d\"}").getBytes(UTF_8)).problem(422, "earlier release");
+        node.csv("fraction", "a,b,1970-01-01T00:00:03.0000000001Z").problem(422, "earlier release");
+    }
+
+    @Test
+    void aVerdictIsNotRepeatedOnceOtherLinksOfItsBatchAreInvalid() {
+        int secondIsInvalid = Encoding.CSV.decode("1,2,3\n,2,3".getBytes(UTF_8)).reading();
+        engine.storedReading = _ -> secondIsInvalid;
+
+        assertThat(node.csv("same", "4,5,6\n,5,6").json().get("accepted").asInt())
+                .isOne();
+        node.csv("none", "4,5,6\n4,5,6").problem(422, "earlier release");
+        node.csv("other", "4,,6\n4,5,6").problem(422, "earlier release");
     }
 
     @Test

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /** The real loop in one JVM, on the manual clock, with hooks that let a test hold up or fail a call. */
 final class MemoryEngine implements Engine {
@@ -33,6 +34,9 @@ final class MemoryEngine implements Engine {
     final AtomicInteger pushBacks = new AtomicInteger();
 
     private record Logged(long fingerprint, Verdict verdict) {}
+
+    /** Lets a test store verdicts as another release or job would have. */
+    volatile IntUnaryOperator storedReading = reading -> reading;
 
     private final EngineSettings settings;
     private final LocalRunner runner;
@@ -156,7 +160,8 @@ final class MemoryEngine implements Engine {
 
     private Logged log(Submission submission) {
         long until = Math.max(submission.untilTime(), settings.startOf(firstOpen + settings.futureWindows() + 1));
-        Verdict verdict = new Verdict(settings.startOf(firstOpen), until, submission.note());
+        Verdict verdict = new Verdict(
+                settings.startOf(firstOpen), until, submission.note(), storedReading.applyAsInt(submission.reading()));
         Rows records = submission.records();
         Map<Long, Rows> byWindow = new HashMap<>();
         for (int row = 0; row < records.size(); row++) {
