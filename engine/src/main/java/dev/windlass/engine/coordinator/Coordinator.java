@@ -320,7 +320,7 @@ final class Coordinator {
         if (control.plan().epoch() == 0) {
             long refusingMillis = roster.live(node.id())
                     .map(report -> Math.min(report.input().delayed().watchedMillis(), Absence.LIMIT_MILLIS))
-                    .orElse(0L);
+                    .orElse(Absence.LIMIT_MILLIS);
             long below = WindowCloser.dueBelow(control, node.settings(), clusterTime() - refusingMillis);
             return below > watermark.firstOpen()
                     ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, clusterTime()))
