@@ -1,6 +1,7 @@
 package dev.windlass.api;
 
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Rows with distinct {@linkplain Keys keys}, numbered densely in the order of insertion. A row's number is its
@@ -153,6 +154,11 @@ public final class KeyedRows implements RowView {
     /** Returns the rows themselves, in slot order. The caller must not add rows, drop them or change their keys. */
     public Rows rows() {
         return rows;
+    }
+
+    /** Returns the memory that the table holds, given what an array of so many bytes takes. */
+    public long heapBytes(LongUnaryOperator sizeOfArray) {
+        return rows.heapBytes(sizeOfArray) + sizeOfArray.applyAsLong((long) buckets.length * Integer.BYTES);
     }
 
     @Override

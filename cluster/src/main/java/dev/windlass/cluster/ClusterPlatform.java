@@ -13,6 +13,7 @@ import dev.windlass.cluster.metadata.ZooKeeperTls;
 import dev.windlass.cluster.network.NettyNetwork;
 import dev.windlass.cluster.resize.ListFollower;
 import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.page.OverflowAllocator;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
@@ -50,13 +51,17 @@ public final class ClusterPlatform implements AutoCloseable {
                 known.noteServed();
             }
             Path copies = config.dataDir().resolve("copies");
-            PagePool pages = new PagePool(PagePool.DEFAULT_PAGE_BYTES, pageBytes, HugePages.orPlain());
-            touchAhead(pages, LocalDisk.imageBytesUnder(copies) / 2);
             MappedScratch scratch = new MappedScratch(config.dataDir().resolve("scratch"));
+            PagePool pages = new PagePool(
+                    PagePool.DEFAULT_PAGE_BYTES,
+                    pageBytes,
+                    new OverflowAllocator(HugePages.orPlain(), pageBytes, scratch));
+            touchAhead(pages, LocalDisk.imageBytesUnder(copies) / 2);
+
             ZooKeeperMetadata metadata = own(new ZooKeeperMetadata(config));
             this.register = new NodeRegister(known, metadata.client());
             ListFollower follower = own(ListFollower.start(config, directory, register));
-            NettyNetwork network = own(NettyNetwork.start(config));
+            NettyNetwork network = own(NettyNetwork.start(config, memory));
             own(Voter.start(config));
             metadata.awaitQuorum();
             follower.catchUp();

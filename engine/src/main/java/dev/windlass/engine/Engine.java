@@ -66,6 +66,17 @@ public interface Engine {
     /** Hands over the accepted records of a published window, in no particular order, on the calling thread. */
     void readInput(long window, Consumer<Rows> consumer);
 
+    /** Waits a little until the cluster has room for one more export, or throws. */
+    default Seat takeExportSeat() {
+        return () -> {};
+    }
+
+    /** An export's permission to run, which lasts until it is closed. */
+    interface Seat extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     /** Waits up to {@code limit} for a moment at which no loop runs, so that bulk work can give way to windows. */
     default void awaitIdle(Duration limit) {}
 

@@ -11,18 +11,16 @@ import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
+import dev.windlass.engine.read.ExportSeats;
 import dev.windlass.engine.read.Reads;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.worker.Worker;
 import java.time.Duration;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** One node of a cluster. It runs until its process ends: there is no way to stop it but the one that must work. */
 public final class Node implements Engine {
@@ -34,6 +32,7 @@ public final class Node implements Engine {
     private final Gateway gateway;
     private final Reads reads;
     private final Backups backups;
+    private final ExportSeats seats;
 
     private Node(NodeContext context) {
         this.context = context;
@@ -41,6 +40,7 @@ public final class Node implements Engine {
         this.worker = new Worker(context);
         this.gateway = new Gateway(context, worker.admission());
         this.reads = new Reads(context, worker::queriesOf);
+        this.seats = new ExportSeats(context);
         this.backups = new Backups(context, reads);
     }
 
@@ -139,11 +139,12 @@ public final class Node implements Engine {
     @Override
     public void readInput(long window, Consumer<Rows> consumer) {
         turnAwayIfSlow();
-        NavigableMap<Integer, Long> unread = new TreeMap<>();
-        IntStream.range(0, context.settings().partitions()).forEach(partition -> unread.put(partition, 0L));
-        while (!unread.isEmpty()) {
-            fibers.enter(() -> reads.nextInput(window, unread)).forEach(consumer);
-        }
+        reads.readInput(window, consumer);
+    }
+
+    @Override
+    public Seat takeExportSeat() {
+        return fibers.enter(seats::take)::run;
     }
 
     @Override

@@ -65,7 +65,7 @@ class MemoryIT {
                     .allMatch(result -> result.get("size").asInt() == 2);
             for (int other = 1; other < NODES; other++) {
                 int node = (status.get("coordinator").asInt() + other) % NODES;
-                assertThat(anonymousMib(full.process(node))).isLessThanOrEqualTo(MEMORY_MIB);
+                assertThat(RunningCluster.anonymousMib(full.process(node))).isLessThanOrEqualTo(MEMORY_MIB);
             }
         }
         try (var larger = full.resume()) {
@@ -109,13 +109,5 @@ class MemoryIT {
             return answer[0].status() == 200 || answer[0].response().body().contains("short of memory");
         });
         return answer[0].status() == 200;
-    }
-
-    /** Leaves out the mapped files, which are page cache. */
-    private static long anonymousMib(ProcessHandle process) throws IOException {
-        return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
-                .filter(line -> line.startsWith("RssAnon:"))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
-                .sum();
     }
 }

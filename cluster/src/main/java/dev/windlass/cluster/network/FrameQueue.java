@@ -1,5 +1,8 @@
 package dev.windlass.cluster.network;
 
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import io.netty.buffer.ByteBuf;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -72,7 +75,7 @@ final class FrameQueue {
 
     private void count(long change) {
         bytes.addAndGet(change);
-        budget.usedBytes.addAndGet(change);
+        budget.count(change);
     }
 
     private static long cost(byte[] frame) {
@@ -81,11 +84,25 @@ final class FrameQueue {
 
     /** The memory that all queues of a lane share. One queue may take half of it. */
     static final class Budget {
+        /** Small frames come and go without taking the account's lock. */
+        private static final int COUNTED_STEP_BYTES = 64 << 10;
+
         private final long limitBytes;
         private final AtomicLong usedBytes = new AtomicLong();
 
-        Budget(long limitBytes) {
+        private final Reservation reservation;
+
+        Budget(long limitBytes, MemoryAccount memory) {
             this.limitBytes = limitBytes;
+            this.reservation = memory.openGauge(Use.NETWORK);
+        }
+
+        /** A frame exists by the time it is queued, so it is counted without asking, and new requests wait for it. */
+        private void count(long change) {
+            long used = usedBytes.addAndGet(change);
+            if (Math.abs(used - reservation.bytes()) >= COUNTED_STEP_BYTES) {
+                reservation.resize(used);
+            }
         }
     }
 }

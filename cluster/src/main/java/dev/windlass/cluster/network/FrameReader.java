@@ -4,30 +4,49 @@ import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Network;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The receiving end of one connection. It copies bytes once, straight into the array that the receiver is given. */
+/**
+ * The receiving end of one connection. It copies bytes once, straight into the array that the receiver is given. A
+ * large frame is left in the socket until there is memory for it, so that many senders at once cannot fill the heap.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a connection to close.
 final class FrameReader extends ByteToMessageDecoder {
     private static final int GREETING_TIMEOUT_SECONDS = 10;
 
+    /** Smaller frames, which all urgent ones are, mostly arrive in one read and never wait. */
+    private static final int MIN_RESERVED_BYTES = 64 << 10;
+
+    /** A sender that is paused in the middle of a frame would keep its memory from all others, until their connections timed out. */
+    private static final int STALL_MILLIS = 750;
+
     private final NodeConfig config;
     private final Network.Receiver receiver;
     private final RareLog log;
+    private final MemoryAccount memory;
     private @Nullable Greeting greeting;
     private @Nullable Arriving arriving;
     private boolean refused;
+    private @Nullable Reservation reservation;
+    private @Nullable Future<?> stallCheck;
 
-    FrameReader(NodeConfig config, Network.Receiver receiver, RareLog log) {
+    FrameReader(NodeConfig config, MemoryAccount memory, Network.Receiver receiver, RareLog log) {
+        this.memory = memory;
         this.config = config;
         this.receiver = receiver;
         this.log = log;
@@ -47,7 +66,7 @@ final class FrameReader extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         try {
             if (!refused) {
-                readPart(in);
+                readPart(context, in);
                 return;
             }
         } catch (ProtocolException e) {
@@ -57,6 +76,17 @@ final class FrameReader extends ByteToMessageDecoder {
             context.close();
         }
         in.skipBytes(in.readableBytes());
+    }
+
+    /** The superclass would read on, because no message is passed down the pipeline. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        discardSomeReadBytes();
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        release();
     }
 
     @Override
@@ -73,7 +103,7 @@ final class FrameReader extends ByteToMessageDecoder {
         context.close();
     }
 
-    private void readPart(ByteBuf in) throws ProtocolException {
+    private void readPart(ChannelHandlerContext context, ByteBuf in) throws ProtocolException {
         if (greeting == null) {
             readGreeting(in);
             return;
@@ -83,12 +113,16 @@ final class FrameReader extends ByteToMessageDecoder {
                 return;
             }
             arriving = new Arriving(FrameHeader.read(in));
+            if (arriving.header.length() >= MIN_RESERVED_BYTES) {
+                reserve(context, arriving);
+            }
         }
-        if (arriving.fillFrom(in)) {
+        if (context.channel().config().isAutoRead() && arriving.fillFrom(in)) {
             byte[] frame = arriving.checkedFrame();
             arriving = null;
             greeting.requireSameCluster(config);
             receiver.receive(greeting.sender(), frame);
+            release();
         }
     }
 
@@ -101,9 +135,50 @@ final class FrameReader extends ByteToMessageDecoder {
         }
     }
 
+    private void reserve(ChannelHandlerContext context, Arriving large) {
+        reservation = memory.open(Use.NETWORK);
+        CompletableFuture<Void> granted = reservation.growWhenFree(memory.sizeOfArray(large.header.length()));
+        if (granted.isDone()) {
+            closeIfStalled(context, large);
+            return;
+        }
+        context.channel().config().setAutoRead(false);
+        granted.thenRunAsync(() -> resume(context, large), context.executor());
+    }
+
+    private void resume(ChannelHandlerContext context, Arriving large) {
+        context.channel().config().setAutoRead(true);
+        closeIfStalled(context, large);
+        // The rest of the frame may have been read already.
+        context.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+    }
+
+    private void closeIfStalled(ChannelHandlerContext context, Arriving large) {
+        int filled = large.filled;
+        Runnable check = () -> {
+            if (large.filled == filled && memory.isAwaited(Use.NETWORK)) {
+                context.close();
+            } else {
+                closeIfStalled(context, large);
+            }
+        };
+        stallCheck = context.executor().schedule(check, STALL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void release() {
+        if (stallCheck != null) {
+            stallCheck.cancel(false);
+            stallCheck = null;
+        }
+        if (reservation != null) {
+            reservation.close();
+            reservation = null;
+        }
+    }
+
     private static final class Arriving {
         private final FrameHeader header;
-        private final byte[] frame;
+        private byte[] frame = {};
         private int filled;
 
         Arriving(FrameHeader header) throws ProtocolException {
@@ -111,11 +186,13 @@ final class FrameReader extends ByteToMessageDecoder {
                 throw new ProtocolException("it announced a frame of " + header.length() + " bytes");
             }
             this.header = header;
-            this.frame = new byte[header.length()];
         }
 
         /** Tells whether the frame is now whole. */
         boolean fillFrom(ByteBuf in) {
+            if (frame.length < header.length()) {
+                frame = new byte[header.length()];
+            }
             int count = Math.min(in.readableBytes(), frame.length - filled);
             in.readBytes(frame, filled, count);
             filled += count;

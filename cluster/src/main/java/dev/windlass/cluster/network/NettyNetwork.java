@@ -5,6 +5,7 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,25 +20,28 @@ import org.slf4j.LoggerFactory;
 
 /** A {@link Network} with one TCP connection for each peer and lane, made when it is first needed. */
 public final class NettyNetwork implements Network, AutoCloseable {
-    private static final long CONTROL_QUEUE_BYTES = 16 << 20;
-    private static final long BULK_QUEUE_BYTES = Runtime.getRuntime().maxMemory() / 4;
+    private static final long MAX_CONTROL_QUEUE_BYTES = 16 << 20;
+    private static final int HEAP_PER_CONTROL_BYTE = 16;
+    private static final int HEAP_PER_BULK_BYTE = 4;
 
     private final RareLog log = new RareLog(LoggerFactory.getLogger(NettyNetwork.class));
     private final Sockets sockets = new Sockets();
     private final NodeConfig config;
+    private final MemoryAccount memory;
     private final Links control;
     private final Links bulk;
     private volatile Receiver receiver = (_, _) -> {};
     private volatile IntConsumer crashWatcher = _ -> {};
 
-    private NettyNetwork(NodeConfig config) {
+    private NettyNetwork(NodeConfig config, MemoryAccount memory) {
+        this.memory = memory;
         this.config = config;
-        this.control = new Links(CONTROL_QUEUE_BYTES);
-        this.bulk = new Links(BULK_QUEUE_BYTES);
+        this.control = new Links(Math.min(MAX_CONTROL_QUEUE_BYTES, memory.heapBytes() / HEAP_PER_CONTROL_BYTE));
+        this.bulk = new Links(memory.heapBytes() / HEAP_PER_BULK_BYTE);
     }
 
-    public static NettyNetwork start(NodeConfig config) throws IOException {
-        NettyNetwork network = new NettyNetwork(config);
+    public static NettyNetwork start(NodeConfig config, MemoryAccount memory) throws IOException {
+        NettyNetwork network = new NettyNetwork(config, memory);
         ChannelFuture binding = network.bind().awaitUninterruptibly();
         if (!binding.isSuccess()) {
             network.close();
@@ -101,7 +105,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                         sockets.own(channel);
                         config.tls()
                                 .ifPresent(tls -> channel.pipeline().addLast(new SslHandler(tls.acceptingEngine())));
-                        channel.pipeline().addLast(new FrameReader(config, current, log));
+                        channel.pipeline().addLast(new FrameReader(config, memory, current, log));
                     }
                 })
                 .bind(config.listenAddress(Port.ENGINE));
@@ -114,7 +118,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
         Links(long queueBytes) {
             this.byPeer = new AtomicReferenceArray<>(NodeList.MAX_NODES);
-            this.budget = new FrameQueue.Budget(queueBytes);
+            this.budget = new FrameQueue.Budget(queueBytes, memory);
         }
 
         Link to(int peer) {

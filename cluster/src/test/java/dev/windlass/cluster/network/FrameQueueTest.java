@@ -2,6 +2,7 @@ package dev.windlass.cluster.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.memory.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import org.junit.jupiter.api.Test;
@@ -9,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class FrameQueueTest {
     private static final int FRAME_BYTES = 10_000;
 
-    private final FrameQueue.Budget budget = new FrameQueue.Budget(20 * FRAME_BYTES);
+    private final FrameQueue.Budget budget = new FrameQueue.Budget(20 * FRAME_BYTES, MemoryAccount.unlimited());
 
     @Test
     void onePeerTakesHalfOfTheBudgetAndNoPeerIsStarved() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
@@ -217,7 +218,7 @@ class NettyNetworkTest {
     }
 
     private NettyNetwork start(NodeConfig config) throws IOException {
-        NettyNetwork network = NettyNetwork.start(config);
+        NettyNetwork network = NettyNetwork.start(config, MemoryAccount.unlimited());
         network.listen((sender, frame) -> arrivals.add(new Arrival(sender, frame)));
         started.add(network);
         return network;

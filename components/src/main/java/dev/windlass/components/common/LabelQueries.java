@@ -15,8 +15,10 @@ public final class LabelQueries {
     public static final Aggregate ACCOUNTS = Aggregate.sum("account-count");
     public static final Aggregate COMPONENTS = Aggregate.sum("component-count");
 
-    /** With the longest ids, a page is under 5 MB. */
     public static final int PAGE_ROWS = 32_768;
+
+    /** A page of text ids ends sooner, so that it takes about the memory that one of integers does. */
+    private static final int PAGE_TEXT_BYTES = 256 << 10;
 
     private static final int PREFETCH_ROWS = 128;
 
@@ -40,6 +42,11 @@ public final class LabelQueries {
 
     public void declareIn(Dataflow flow) {
         flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, find, climb, page, walk.step);
+    }
+
+    /** Tells whether a page has no room for another row. One that has is the last of its slice. */
+    public static boolean isFull(Rows page) {
+        return page.size() >= PAGE_ROWS || page.bytesOffset(page.size()) >= PAGE_TEXT_BYTES;
     }
 
     private Rows find(Rows request, PartitionView state) {
@@ -92,7 +99,7 @@ public final class LabelQueries {
         int from = (int) (accounts.size() * slice / slices) + Keys.addressIndex(request.get(0, 0));
         int to = (int) Math.min(accounts.size() * (slice + 1) / slices, from + PAGE_ROWS);
         Rows answer = new Rows(2, to - from);
-        for (int slot = from; slot < to; slot++) {
+        for (int slot = from; slot < to && !isFull(answer); slot++) {
             answer.set(
                     AccountLayout.addKey(accounts, slot, answer), 1, layout.parent(accounts, state.partition(), slot));
         }

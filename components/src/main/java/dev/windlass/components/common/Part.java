@@ -52,7 +52,7 @@ final class Part implements Iterator<Rows> {
         request.add(Keys.address((int) (turn % window.partitions()), offset), turn / window.partitions(), slices);
         Rows page = window.ask(query, request).getFirst();
         offset += page.size();
-        if (page.size() < LabelQueries.PAGE_ROWS) {
+        if (!LabelQueries.isFull(page)) {
             turn += parts;
             offset = 0;
         }

@@ -174,7 +174,7 @@ public final class Exchange implements AutoCloseable {
         return rounds.computeIfAbsent(
                 barrier,
                 _ -> new Round(
-                        new Mail(bufferBytes, node.platform().scratch()),
+                        new Mail(bufferBytes, node.memory(), node.platform().scratch()),
                         hops.stream().map(_ -> new Arrivals()).toList()));
     }
 

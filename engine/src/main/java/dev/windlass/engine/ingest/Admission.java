@@ -1,6 +1,8 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.List;
@@ -25,12 +27,14 @@ public final class Admission {
     private final Outstanding outstanding;
     private final Credit credit;
     private final KeyRoom keyRoom;
+    private final Reservation reservation;
 
     /** {@code logs} gives the open input logs of this node. */
     public Admission(NodeContext node, Supplier<List<InputLog>> logs, Outstanding outstanding) {
         this.node = node;
         this.logs = logs;
         this.outstanding = outstanding;
+        this.reservation = node.memory().openGauge(Use.INPUT);
         this.credit = new Credit(node, outstanding);
         this.keyRoom = new KeyRoom(node, () -> logs.get().size());
     }
@@ -45,6 +49,16 @@ public final class Admission {
 
     public long backlogBytes() {
         return sum(InputLog::backlogBytes);
+    }
+
+    /** Brings the node's account up to date with the input and the verdicts that it holds. */
+    public void recount() {
+        reservation.resize(sum(log -> log.backlog().heapBytes() + log.decisionBytes()));
+    }
+
+    /** Returns how much of the input that it finds a partition that is being restored may keep in the heap. */
+    long restoreRoomBytes() {
+        return NEXT_WINDOW_ROOMS * roomBytes() / PassSize.ownedPartitions(node);
     }
 
     /** Returns how much of the backlog cannot run before the first open window has closed. */
@@ -93,10 +107,10 @@ public final class Admission {
     }
 
     private void requireRoomForInput(String key, long window, List<Part> parts) {
-        long room = node.settings().memoryBytes() / HEAP_PER_BACKLOG_BYTE;
+        long room = roomBytes();
         long firstOpen = node.view().progress().firstOpen();
         boolean next = window <= firstOpen;
-        long taken = backlogBytes();
+        long taken = sum(InputLog::roomTaken);
         if (parts.isEmpty()
                 || (next
                         ? taken <= NEXT_WINDOW_ROOMS * room
@@ -120,6 +134,10 @@ public final class Admission {
         // A window that does not fit would gain nothing by waiting for this batch.
         outstanding.noteRefused(key, Math.max(window, firstOpen + 1), next ? 0 : Backlog.bytesOf(parts));
         throw overloaded("is full of input for open windows, and has room again when one closes");
+    }
+
+    private long roomBytes() {
+        return node.settings().memoryBytes() / HEAP_PER_BACKLOG_BYTE;
     }
 
     private long sum(ToLongFunction<InputLog> bytes) {

@@ -1,10 +1,14 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.loop.Shelf;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.InputMark;
+import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.WindowCount;
 import dev.windlass.engine.state.Bisection;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -22,6 +26,7 @@ import java.util.function.Predicate;
  * Later ones may still be in bundles.
  *
  * <p>It counts all of a window's records, but may have <em>released</em> the first ones, which are then only in the journal.
+ * Input that a restore finds, and that does not fit into the heap, waits in scratch space.
  */
 public final class Backlog {
     /** About what a part takes in the heap, besides its rows. */
@@ -31,19 +36,24 @@ public final class Backlog {
     private static final int WINDOW_OVERHEAD_BYTES = 320;
 
     private final EngineSettings settings;
+    private final MemoryAccount memory;
+    private final Shelf shelf;
     private final NavigableMap<Long, WindowInput> windows = new TreeMap<>();
-    private final Queue<Entry> bundles =
-            new PriorityQueue<>(Comparator.comparingLong(entry -> entry.part().firstWindow()));
+    private final Queue<HeldPart> bundles = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.firstWindow()));
     private long droppedThrough = Long.MIN_VALUE;
     private long lastWindow = Long.MIN_VALUE;
 
     private long bytes;
 
-    /** {@code position} is that of the part's record in the journal. */
-    private record Entry(long position, Part part) {}
+    /** By how much the heap that the rows take differs from their encoded size, which {@link #bytes} counts. */
+    private long heapExcessBytes;
 
-    Backlog(EngineSettings settings) {
-        this.settings = settings;
+    private int shelvedParts;
+
+    Backlog(NodeContext node) {
+        this.settings = node.settings();
+        this.memory = node.memory();
+        this.shelf = new Shelf(node.platform().scratch());
     }
 
     /** Returns the most that some parts will take here. */
@@ -62,7 +72,19 @@ public final class Backlog {
     }
 
     void add(List<Part> parts, long position) {
-        parts.forEach(part -> enter(new Entry(position, part)));
+        add(parts, position, Long.MAX_VALUE);
+    }
+
+    /** Adds parts, and puts those on the shelf that find {@code roomBytes} of the heap in use. */
+    void add(List<Part> parts, long position, long roomBytes) {
+        for (Part part : parts) {
+            if (isWanted(part, position)) {
+                enter(
+                        heapBytes() < roomBytes
+                                ? HeldPart.inHeap(position, part, memory)
+                                : HeldPart.onShelf(position, part, shelf));
+            }
+        }
         unbundleFirstWindows();
     }
 
@@ -70,7 +92,10 @@ public final class Backlog {
         if (window > droppedThrough) {
             droppedThrough = window;
             SortedMap<Long, WindowInput> published = windows.headMap(window, true);
-            published.values().forEach(input -> bytes -= input.bytes);
+            for (WindowInput input : published.values()) {
+                bytes -= input.bytes;
+                input.entries.forEach(this::forget);
+            }
             published.clear();
             unbundleFirstWindows();
         }
@@ -80,7 +105,7 @@ public final class Backlog {
     public void releaseThrough(InputMark taken) {
         WindowInput input = windows.get(taken.window());
         if (input != null) {
-            releaseWhile(input, first -> input.released + first.rows().size() <= taken.records());
+            releaseWhile(input, first -> input.released + first.records() <= taken.records());
         }
     }
 
@@ -104,12 +129,12 @@ public final class Backlog {
         if (input == null || !holdsAllAfter(pass.end())) {
             return;
         }
-        List<Entry> entries = input.entries;
+        List<HeldPart> entries = input.entries;
         int next = Bisection.first(
                 entries.size(),
                 index -> entries.get(index).position() >= pass.end().position());
-        for (Entry entry : entries.subList(next, entries.size())) {
-            if (!pass.offer(entry.position(), entry.part().rows(), size)) {
+        for (HeldPart entry : entries.subList(next, entries.size())) {
+            if (!pass.offer(entry.position(), entry.records(), entry.rowBytes(), entry.rows(), size)) {
                 return;
             }
         }
@@ -155,6 +180,15 @@ public final class Backlog {
         return bytes;
     }
 
+    long heapBytes() {
+        return bytes + heapExcessBytes;
+    }
+
+    /** Frees the scratch space. */
+    void close() {
+        shelf.close();
+    }
+
     /** Returns what the windows after the given one take. All bundles count as such. */
     long bytesAfter(long window) {
         long after = bytes;
@@ -170,28 +204,35 @@ public final class Backlog {
         return input == null ? 0 : input.bytes - WINDOW_OVERHEAD_BYTES;
     }
 
-    private void enter(Entry entry) {
-        Part part = entry.part();
-        if (part.lastWindow() <= droppedThrough) {
-            return;
-        }
-        lastWindow = Math.max(lastWindow, part.lastWindow());
-        if (part.isBundle()) {
+    private boolean isWanted(Part part, long position) {
+        WindowInput input = part.isBundle() ? null : windows.get(part.firstWindow());
+        return part.lastWindow() > droppedThrough && (input == null || position >= input.countedBefore);
+    }
+
+    private void enter(HeldPart entry) {
+        lastWindow = Math.max(lastWindow, entry.lastWindow());
+        heapExcessBytes += entry.heapBytes() - entry.rowBytes();
+        shelvedParts += entry.isOnShelf() ? 1 : 0;
+        if (entry.isBundle()) {
             bundles.add(entry);
-            bytes += bytesOf(List.of(part));
+            bytes += WINDOW_OVERHEAD_BYTES + bytesOf(entry);
             return;
         }
-        WindowInput input = open(part.firstWindow());
-        if (entry.position() < input.countedBefore) {
-            return;
-        }
+        WindowInput input = open(entry.firstWindow());
         int place = input.entries.size();
         while (place > 0 && input.entries.get(place - 1).position() > entry.position()) {
             place--;
         }
         input.entries.add(place, entry);
-        input.records += part.rows().size();
-        count(input, bytesOf(part));
+        input.records += entry.records();
+        count(input, bytesOf(entry));
+    }
+
+    private void forget(HeldPart entry) {
+        heapExcessBytes -= entry.heapBytes() - entry.rowBytes();
+        if (entry.isOnShelf() && --shelvedParts == 0) {
+            shelf.close();
+        }
     }
 
     private WindowInput open(long window) {
@@ -203,14 +244,12 @@ public final class Backlog {
         });
     }
 
-    private void releaseWhile(WindowInput input, Predicate<Part> test) {
+    private void releaseWhile(WindowInput input, Predicate<HeldPart> test) {
         int parts = 0;
-        for (;
-                parts < input.entries.size()
-                        && test.test(input.entries.get(parts).part());
-                parts++) {
-            Part part = input.entries.get(parts).part();
-            input.released += part.rows().size();
+        for (; parts < input.entries.size() && test.test(input.entries.get(parts)); parts++) {
+            HeldPart part = input.entries.get(parts);
+            input.released += part.records();
+            forget(part);
             count(input, -bytesOf(part));
         }
         input.entries.subList(0, parts).clear();
@@ -223,10 +262,24 @@ public final class Backlog {
 
     private void unbundleFirstWindows() {
         while (!bundles.isEmpty()
-                && waitingBelow(bundles.element().part().firstWindow()).size() < Batch.MAX_WINDOWS) {
-            Entry bundle = bundles.remove();
-            bytes -= bytesOf(List.of(bundle.part()));
-            bundle.part().unbundle(settings).forEach(part -> enter(new Entry(bundle.position(), part)));
+                && waitingBelow(bundles.element().firstWindow()).size() < Batch.MAX_WINDOWS) {
+            HeldPart bundle = bundles.remove();
+            bytes -= WINDOW_OVERHEAD_BYTES + bytesOf(bundle);
+            bundle.part().unbundle(settings).stream()
+                    .filter(part -> isWanted(part, bundle.position()))
+                    .forEach(part -> enter(heldLike(bundle, part)));
+            forget(bundle);
+        }
+    }
+
+    private HeldPart heldLike(HeldPart bundle, Part part) {
+        try {
+            return bundle.isOnShelf()
+                    ? HeldPart.onShelf(bundle.position(), part, shelf)
+                    : HeldPart.inHeap(bundle.position(), part, memory);
+        } catch (UncheckedIOException _) {
+            // Only running the input frees a full disk.
+            return HeldPart.inHeap(bundle.position(), part, memory);
         }
     }
 
@@ -246,8 +299,12 @@ public final class Backlog {
         return PART_OVERHEAD_BYTES + part.rows().encodedBytes();
     }
 
+    private static long bytesOf(HeldPart part) {
+        return PART_OVERHEAD_BYTES + part.rowBytes();
+    }
+
     private static final class WindowInput {
-        final List<Entry> entries = new ArrayList<>(1);
+        final List<HeldPart> entries = new ArrayList<>(1);
         long records;
         long released;
         long countedBefore;

@@ -18,6 +18,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.WindowCount;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class InputLog implements AutoCloseable {
         this.node = node;
         this.journal = journal;
         this.decisions = new Decisions(node, journal, admission.keyRoom());
-        this.backlog = new Backlog(node.settings());
+        this.backlog = new Backlog(node);
         this.admission = admission;
         this.onLogged = onLogged;
     }
@@ -81,7 +82,7 @@ public final class InputLog implements AutoCloseable {
             for (int place = 0; place < records.size(); place++) {
                 Logged logged = records.get(place);
                 InputRecord record = decoded.get(place);
-                backlog.add(record.accepted(), logged.span().start());
+                addRestored(record, logged.span());
                 if (logged.span().start() >= checkpoint.position()) {
                     index(record, logged.span(), logged.bytes().length);
                 }
@@ -163,20 +164,17 @@ public final class InputLog implements AutoCloseable {
     public ReadInput.Page read(ReadInput request) {
         requireKept(request.window());
         Span span = index.of(request.window());
-        List<Logged> records = new ArrayList<>();
-        journal.read(new Span(Math.max(span.start(), request.position()), span.end()), some -> {
-            records.addAll(some);
-            return records.stream().mapToLong(logged -> logged.bytes().length).sum()
-                    < node.tuning().limit(Limit.INPUT_PAGE_BYTES);
-        });
+        PageFiller filler = new PageFiller(request, node.tuning().limit(Limit.INPUT_PAGE_BYTES));
+        journal.read(
+                new Span(Math.max(span.start(), request.position()), span.end()),
+                records -> node.fibers()
+                        .compute(() -> records.stream()
+                                .allMatch(logged -> filler.offer(
+                                        logged,
+                                        inputOf(request.window(), logged).findFirst()))));
         // The window may have expired during the read, which then skipped its records.
         requireKept(request.window());
-        List<Rows> batches = node.fibers()
-                .compute(() -> records.stream()
-                        .flatMap(logged -> inputOf(request.window(), logged))
-                        .toList());
-        long next = records.isEmpty() ? span.end() : records.getLast().span().end();
-        return new ReadInput.Page(batches, next >= span.end() ? ReadInput.END : next);
+        return filler.page();
     }
 
     /** Forgets what has expired. Writes a checkpoint if that frees enough, or shortens a restore enough. */
@@ -205,14 +203,20 @@ public final class InputLog implements AutoCloseable {
         }
     }
 
-    /** Frees the pages that the verdicts take. */
+    /** Frees the pages that the verdicts take, and the scratch space of the backlog. */
     @Override
     public void close() {
         decisions.close();
+        backlog.close();
     }
 
     public long backlogBytes() {
         return backlog.bytes() + inFlightBytes;
+    }
+
+    /** Counts input as the heap that it takes, or would take if it were not on a shelf. */
+    long roomTaken() {
+        return Math.max(backlog.bytes(), backlog.heapBytes()) + inFlightBytes;
     }
 
     long decisionBytes() {
@@ -285,10 +289,21 @@ public final class InputLog implements AutoCloseable {
             inFlightBytes -= heldBytes;
             index(record, span, length);
             backlog.add(record.accepted(), span.start());
+            admission.recount();
             admission.outstanding().noteLogged(record.decision().key(), record.accepted());
             onLogged.accept(done.firstWindow());
             logged.complete(record.decision());
         });
+    }
+
+    /** The input may have been accepted by a node with more memory, or by one that had fewer partitions. */
+    private void addRestored(InputRecord record, Span span) {
+        try {
+            backlog.add(record.accepted(), span.start(), admission.restoreRoomBytes());
+        } catch (UncheckedIOException e) {
+            throw EngineException.unavailable(
+                    "its waiting input fits neither the heap nor the disk: " + e.getMessage());
+        }
     }
 
     private void index(InputRecord record, Span span, int length) {

@@ -1,6 +1,9 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.wire.Gate;
 
@@ -9,36 +12,63 @@ import dev.windlass.engine.wire.Gate;
  * {@link Admission} counts only those that it has let in, while every other node may send its own, and send them again.
  */
 public final class Intake implements Gate<Submit> {
-    private static final int HEAP_PER_WAITING_BYTE = 16;
+
+    /** A batch that is being logged is there as rows, as its journal's record, and as that record's entries. */
+    private static final int COPIES = 3;
+
+    private static final long WAIT_MILLIS = 1_000;
+    private static final String FULL = "is full of batches that are waiting for a verdict";
+
+    /** The fiber that waits for the verdict. */
+    private static final int CALL_BYTES = 2 << 10;
 
     private final NodeContext node;
     private final Outstanding outstanding;
-    private long bytes;
 
     public Intake(NodeContext node, Outstanding outstanding) {
         this.node = node;
         this.outstanding = outstanding;
     }
 
-    /** A submission that is alone is always taken, so that none is refused for ever. */
+    /** The rows are here already, so they are counted at once. They stay if they are alone, or few enough to be logged soon. */
     @Override
-    public synchronized void enter(Submit request) {
-        if (bytes > 0 && bytes + bytesOf(request) > node.settings().memoryBytes() / HEAP_PER_WAITING_BYTE) {
-            String key = request.submission().key();
-            node.fibers().runInTurn(() -> outstanding.noteUnread(key));
-            throw new EngineException(
-                    EngineException.Reason.OVERLOADED,
-                    "Node " + node.id() + " is full of batches that are waiting for a verdict");
+    public Reservation enter(Submit request) {
+        MemoryAccount memory = node.memory();
+        long bytes = CALL_BYTES + memory.sizeOf(request.submission().records());
+        Reservation room = memory.open(Use.INTAKE);
+        room.resize(bytes);
+        if (!room.isOldest() && !hasRoomFor(bytes)) {
+            room.close();
+            throw refusal(request, FULL);
         }
-        bytes += bytesOf(request);
+        return room;
     }
 
-    @Override
-    public synchronized void leave(Submit request) {
-        bytes -= bytesOf(request);
+    /** Has a fiber wait for the room that logging a batch takes, or throws. */
+    public void awaitRoom(Submit request, Reservation room) {
+        long recordBytes = request.submission().records().encodedBytes();
+        long bytes = room.bytes() + node.memory().sizeOfArray(recordBytes) + recordBytes;
+        if (!room.canEverHave(bytes)) {
+            // Even this is refused only for now, since a larger node may have accepted the batch before.
+            throw refusal(request, "needs more --memory for a batch of this size");
+        }
+        if (!room.tryResize(bytes) && !node.fibers().awaitDone(room.growWhenFree(bytes), WAIT_MILLIS)) {
+            throw refusal(request, FULL);
+        }
     }
 
-    private static long bytesOf(Submit request) {
-        return request.submission().records().encodedBytes();
+    /** Rows that wait while others hold the pool are beyond the account, and so may take only a small part of the limit. */
+    private boolean hasRoomFor(long bytes) {
+        long limitBytes = node.memory().limitBytes(Use.INTAKE);
+        long reservedBytes = node.memory().reservedBytes(Use.INTAKE);
+        return node.memory().isAwaited(Use.INTAKE)
+                ? reservedBytes <= limitBytes / COPIES
+                : reservedBytes + (COPIES - 1) * bytes <= limitBytes;
+    }
+
+    private EngineException refusal(Submit request, String why) {
+        String key = request.submission().key();
+        node.fibers().runInTurn(() -> outstanding.noteUnread(key));
+        return new EngineException(EngineException.Reason.OVERLOADED, "Node " + node.id() + " " + why);
     }
 }

@@ -4,6 +4,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.protocol.InputMark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** One partition's input to one pass, as far as it has been gathered. It is a stretch of the window's, in the order of the log. */
 public final class PassInput {
@@ -43,22 +44,27 @@ public final class PassInput {
      * @return whether none of them is left over
      */
     boolean offer(long position, Rows rows, PassSize size) {
+        return offer(position, rows.size(), rows.encodedBytes(), () -> rows, size);
+    }
+
+    /** Like {@link #offer(long, Rows, PassSize)}, for rows that are fetched only if some are taken. */
+    boolean offer(long position, int records, long encodedBytes, Supplier<Rows> source, PassSize size) {
         int from = position == end.position() ? end.rows() : 0;
-        if (position < end.position() || from == rows.size()) {
+        if (position < end.position() || from == records) {
             return true;
         }
-        long rowBytes = Math.ceilDiv(rows.encodedBytes(), rows.size());
+        long rowBytes = Math.ceilDiv(encodedBytes, records);
         long room = Math.max((size.bytes() - bytes) / rowBytes, size.leastRecords() - records());
-        int count = Math.clamp(room, 0, rows.size() - from);
+        int count = Math.clamp(room, 0, records - from);
         if (count > 0) {
-            batches.add(count == rows.size() ? rows : range(rows, from, from + count));
+            batches.add(count == records ? source.get() : range(source.get(), from, from + count));
             bytes += count * rowBytes;
             end = new InputMark(end.window(), position, from + count, end.records() + count);
         }
-        return from + count == rows.size();
+        return from + count == records;
     }
 
-    private static Rows range(Rows rows, int from, int to) {
+    static Rows range(Rows rows, int from, int to) {
         Rows range = new Rows(rows.width(), to - from);
         range.addRange(rows, from, to);
         return range;

@@ -22,10 +22,16 @@ public record PassSize(long bytes, long leastRecords) {
 
     /** Returns how much input one of this node's partitions can loop over. A job without passes has no limit. */
     public static long bytesForPartition(NodeContext node) {
-        long owned = Arrays.stream(node.view().plan().owners())
-                .filter(owner -> owner == node.id())
-                .count();
-        return bytesForNode(node) / Math.max(1, owned);
+        return bytesForNode(node) / ownedPartitions(node);
+    }
+
+    /** Counts this node's partitions, as at least one. */
+    static long ownedPartitions(NodeContext node) {
+        return Math.max(
+                1,
+                Arrays.stream(node.view().plan().owners())
+                        .filter(owner -> owner == node.id())
+                        .count());
     }
 
     static long bytesForNode(NodeContext node) {

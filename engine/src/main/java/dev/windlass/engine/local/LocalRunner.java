@@ -11,11 +11,13 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.loop.Lockstep;
+import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.PartitionLoop;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.loop.WindowLoop;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.platform.Scratch;
@@ -41,6 +43,7 @@ public final class LocalRunner implements AutoCloseable {
     /** Below this many records, a window is done sooner on the calling thread alone. */
     private static final int PARALLEL_FROM_RECORDS = 2_000;
 
+    private final MemoryAccount heap = MemoryAccount.unlimited();
     private final Catalog catalog;
     private final Options options;
     private final Scratch scratch = OffHeapRegion::new;
@@ -138,7 +141,7 @@ public final class LocalRunner implements AutoCloseable {
         Lockstep loops = newLoop(window, shares, threads);
         long messages = 0;
         while (!loops.oldest().ended()) {
-            Mail mail = new Mail(BUFFER_BYTES, scratch);
+            Mail mail = new Mail(BUFFER_BYTES, heap, scratch);
             Tally tally = loops.superstep(mail);
             loops.advance(tally, mail);
             messages += tally.loops().getFirst().messages();
@@ -194,9 +197,9 @@ public final class LocalRunner implements AutoCloseable {
     }
 
     private Lockstep newLoop(long window, List<WindowLoop.Share> shares, Threads threads) {
-        var limits = new WindowLoop.Limits(states.size(), options.maxSupersteps(), BUFFER_BYTES);
+        var limits = new WindowLoop.Limits(states.size(), options.maxSupersteps(), BUFFER_BYTES, new LoopMemory(heap));
         Lockstep loops = new Lockstep(threads, shares.size());
-        loops.add(new WindowLoop(catalog, limits, window, shares, new Mail(BUFFER_BYTES, scratch), 0));
+        loops.add(new WindowLoop(catalog, limits, window, shares, new Mail(BUFFER_BYTES, heap, scratch), 0));
         return loops;
     }
 

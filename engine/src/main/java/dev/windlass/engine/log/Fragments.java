@@ -1,6 +1,8 @@
 package dev.windlass.engine.log;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Ledgers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,7 +18,11 @@ import java.util.function.Predicate;
 final class Fragments {
     private static final byte LAST = 1;
 
-    private static final int MAX_READ_ENTRIES = 64;
+    /** Entries are there as they arrive, joined into records, and unpacked by whoever reads them. */
+    private static final int HEAP_PER_READ_BYTE = 4;
+
+    /** So many can wait for their first entries at once, however small the heap is. */
+    private static final int LEAST_READERS = 32;
 
     private Fragments() {}
 
@@ -44,6 +50,13 @@ final class Fragments {
      * Returns false if the handler did.
      */
     static boolean read(Storage storage, Ledgers.Reader ledger, Span span, Predicate<List<Logged>> handler) {
+        try (Reservation room = storage.memory().open(Use.JOURNALS)) {
+            return read(storage, ledger, span, handler, room);
+        }
+    }
+
+    private static boolean read(
+            Storage storage, Ledgers.Reader ledger, Span span, Predicate<List<Logged>> handler, Reservation room) {
         int segment = Span.segmentOf(span.start());
         int entry = Span.entryOf(span.start());
         int end = Span.entryOf(span.end());
@@ -53,13 +66,17 @@ final class Fragments {
                     + " Restore a backup into a new cluster");
         }
         List<byte[]> pieces = new ArrayList<>();
-        int largest = 1;
-        CompletableFuture<List<byte[]>> next =
-                readAhead(ledger, entry, end, entriesPerRead(storage, storage.entryBytes()));
+
+        long readBytes = Math.min(storage.readBytes(), storage.memory().limitBytes(Use.JOURNALS) / LEAST_READERS);
+        awaitRoom(storage, room, readBytes);
+        long heldBytes = 0;
+        CompletableFuture<List<byte[]>> next = readAhead(ledger, entry, end, storage.readBytes());
         while (entry < end) {
             List<byte[]> entries = storage.fibers().await(next);
-            largest = entries.stream().mapToInt(bytes -> bytes.length).reduce(largest, Math::max);
-            next = readAhead(ledger, entry + entries.size(), end, entriesPerRead(storage, largest));
+
+            heldBytes += entries.stream().mapToLong(bytes -> bytes.length).sum();
+            awaitRoom(storage, room, readBytes + HEAP_PER_READ_BYTE * heldBytes);
+            next = readAhead(ledger, entry + entries.size(), end, storage.readBytes());
             List<Logged> records = new ArrayList<>();
             for (byte[] piece : entries) {
                 pieces.add(piece);
@@ -73,22 +90,23 @@ final class Fragments {
             if (!records.isEmpty() && !handler.test(records)) {
                 return false;
             }
+            heldBytes = pieces.stream().mapToLong(bytes -> bytes.length).sum();
         }
         return true;
+    }
+
+    private static void awaitRoom(Storage storage, Reservation room, long bytes) {
+        if (bytes > room.bytes() && !room.tryResize(bytes)) {
+            storage.fibers().await(room.growWhenFree(bytes));
+        }
     }
 
     private static int pieceBytes(Storage storage) {
         return storage.entryBytes() - 1;
     }
 
-    private static int entriesPerRead(Storage storage, int entryBytes) {
-        return Math.clamp(storage.readBytes() / entryBytes, 1, MAX_READ_ENTRIES);
-    }
-
-    private static CompletableFuture<List<byte[]>> readAhead(Ledgers.Reader ledger, int from, int end, int count) {
-        return from < end
-                ? ledger.read(from, Math.min(end, from + count))
-                : CompletableFuture.completedFuture(List.of());
+    private static CompletableFuture<List<byte[]>> readAhead(Ledgers.Reader ledger, int from, int end, long maxBytes) {
+        return from < end ? ledger.readSome(from, end, (int) maxBytes) : CompletableFuture.completedFuture(List.of());
     }
 
     private static byte[] join(List<byte[]> pieces) {

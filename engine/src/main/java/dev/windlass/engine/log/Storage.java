@@ -3,6 +3,7 @@ package dev.windlass.engine.log;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Metadata;
 
@@ -11,7 +12,8 @@ import dev.windlass.engine.platform.Metadata;
  *
  * @param readBytes about how much of a journal is read at once
  */
-public record Storage(Fibers fibers, Metadata metadata, Ledgers ledgers, Tuning tuning, long readBytes) {
+public record Storage(
+        Fibers fibers, Metadata metadata, Ledgers ledgers, MemoryAccount memory, Tuning tuning, long readBytes) {
     /** Returns the size at which a journal moves on to a new ledger. */
     long segmentBytes() {
         return tuning.segmentBytes();

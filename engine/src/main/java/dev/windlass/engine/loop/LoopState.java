@@ -3,6 +3,7 @@ package dev.windlass.engine.loop;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,17 @@ final class LoopState implements LoopContext {
     @Override
     public KeyedRows keyedRows(String name, int width) {
         return keyed.computeIfAbsent(Objects.requireNonNull(name), _ -> new KeyedRows(width));
+    }
+
+    long heapBytes(MemoryAccount memory) {
+        long bytes = 0;
+        for (Rows rows : plain.values()) {
+            bytes += memory.sizeOf(rows);
+        }
+        for (KeyedRows rows : keyed.values()) {
+            bytes += rows.heapBytes(memory::sizeOfArray);
+        }
+        return bytes;
     }
 
     List<CutPart> save() {

@@ -1,6 +1,9 @@
 package dev.windlass.engine.loop;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Scratch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,19 +22,23 @@ import java.util.function.Supplier;
 public final class Mail implements AutoCloseable {
     private final Shelf shelf;
     private final Map<Address, List<Parcel>> parcels = new LinkedHashMap<>();
-    private long freeBytes;
+    private final long limitBytes;
+    private final MemoryAccount memory;
+    private final Reservation reservation;
 
-    public Mail(long memoryBytes, Scratch scratch) {
-        this.freeBytes = memoryBytes;
+    /** Keeps up to {@code limitBytes} in the heap, as far as {@code memory} has room. */
+    public Mail(long limitBytes, MemoryAccount memory, Scratch scratch) {
+        this.limitBytes = limitBytes;
+        this.memory = memory;
+        this.reservation = memory.openGauge(Use.MAIL);
         this.shelf = new Shelf(scratch);
     }
 
     /** Takes ownership of a batch of messages. */
     public synchronized void post(int partition, int channel, Rows messages) {
-        long bytes = messages.encodedBytes();
+        long heldBytes = reservation.bytes() + memory.sizeOf(messages);
         Supplier<Rows> contents;
-        if (bytes <= freeBytes) {
-            freeBytes -= bytes;
+        if (heldBytes <= limitBytes && reservation.tryResize(heldBytes)) {
             contents = () -> messages;
         } else {
             Shelf.Ticket ticket = shelf.put(messages);
@@ -60,6 +67,7 @@ public final class Mail implements AutoCloseable {
     @Override
     public synchronized void close() {
         parcels.clear();
+        reservation.close();
         shelf.close();
     }
 

@@ -5,6 +5,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.JobCode;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.ArrayList;
@@ -75,6 +76,11 @@ public final class PartitionLoop {
     synchronized Outcome finish(CarriedState state, Position position, List<Mail.Parcel> inbox) {
         finishStage(state, position, inbox);
         return new Outcome(changes(state), totals, records + work, usedCache);
+    }
+
+    /** Returns what the loop's state takes, with the input that an earlier loop has given it. The log's input is counted there. */
+    synchronized long heapBytes(MemoryAccount memory) {
+        return run.state().heapBytes(memory) + (stage == 0 ? 0 : memory.sizeOf(run.input()));
     }
 
     /** Returns the parts of a cut. They share memory with the loop, which must wait until they are written. */

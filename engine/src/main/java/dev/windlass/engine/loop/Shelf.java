@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The system may write scratch space to the disk and fetch it back at any moment. So a batch is copied out before it is checked,
  * and is decoded from that copy.
  */
-final class Shelf implements AutoCloseable {
+public final class Shelf implements AutoCloseable {
     private static final int FIRST_CHUNK_BYTES = 64 << 10;
     private static final int MAX_CHUNK_DOUBLINGS = 6;
 
@@ -27,14 +27,14 @@ final class Shelf implements AutoCloseable {
     private int currentChunk;
     private int usedBytes;
 
-    record Ticket(int chunk, int offset, int bytes, int checksum) {}
+    public record Ticket(int chunk, int offset, int bytes, int checksum) {}
 
-    Shelf(Scratch scratch) {
+    public Shelf(Scratch scratch) {
         this.scratch = scratch;
     }
 
     /** Stores a copy of the rows, and returns a ticket for them. */
-    Ticket put(Rows rows) {
+    public Ticket put(Rows rows) {
         int packedBytes = Math.toIntExact(rows.packedBytes());
         int bytes = (packedBytes + Long.BYTES - 1) & -Long.BYTES;
         while (currentChunk < chunks.size() && chunks.get(currentChunk).capacity() - usedBytes < bytes) {
@@ -58,10 +58,10 @@ final class Shelf implements AutoCloseable {
     }
 
     /** Throws {@link UncheckedIOException} if the disk has changed the rows. */
-    Rows get(Ticket ticket) {
+    public Rows get(Ticket ticket) {
         byte[] packed = copyOf(chunks.get(ticket.chunk()), ticket.offset(), ticket.bytes());
         if (Checksummed.checksum(packed) != ticket.checksum()) {
-            throw new UncheckedIOException(new IOException("The disk has damaged messages in scratch space"));
+            throw new UncheckedIOException(new IOException("The disk has damaged rows in scratch space"));
         }
         return Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.nativeOrder()));
     }
@@ -69,6 +69,8 @@ final class Shelf implements AutoCloseable {
     @Override
     public void close() {
         chunks.clear();
+        currentChunk = 0;
+        usedBytes = 0;
         if (region != null) {
             region.close();
             region = null;

@@ -107,6 +107,7 @@ public final class WindowLoop {
                                 share.state(),
                                 position,
                                 inbox.take(share.state().partition()));
+                limits.memory().forget(share.loop());
             }
         });
         return List.of(outcomes);
@@ -182,6 +183,7 @@ public final class WindowLoop {
                                 position,
                                 inbox.take(share.state().partition()),
                                 lane);
+                limits.memory().count(share.loop(), window());
             }
             tallies.add(finishLane(lane));
         }
@@ -196,5 +198,5 @@ public final class WindowLoop {
     public record Share(PartitionLoop loop, CarriedState state, List<Rows> input) {}
 
     /** The sizes that a loop works within. {@code bufferBytes} bounds the messages that a thread holds back. */
-    public record Limits(int partitions, int maxSupersteps, long bufferBytes) {}
+    public record Limits(int partitions, int maxSupersteps, long bufferBytes, LoopMemory memory) {}
 }

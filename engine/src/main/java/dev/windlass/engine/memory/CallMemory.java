@@ -1,6 +1,7 @@
 package dev.windlass.engine.memory;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
 import java.util.Optional;
 
 /**
@@ -47,6 +48,22 @@ public final class CallMemory {
             }
         }
         heldBytes = needed;
+    }
+
+    /**
+     * Has a fiber wait until there is room for bytes that the call will probably take. A guess never asks for more than half of what
+     * its use may have, so that it cannot refuse a call that would fit.
+     *
+     * @throws EngineException if the time runs out
+     */
+    public void awaitRoom(long guessedBytes, Fibers fibers, long timeoutMillis) {
+        long needed = Math.min(heldBytes() + guessedBytes, reservation.limitBytes() / 2);
+        if (!isExport()
+                && needed > reservation.bytes()
+                && !reservation.tryResize(needed)
+                && !fibers.awaitDone(reservation.growWhenFree(needed), timeoutMillis)) {
+            throw reservation.refusal(needed);
+        }
     }
 
     /** Counts bytes as free for this call's next step. */

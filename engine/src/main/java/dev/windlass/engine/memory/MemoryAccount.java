@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <ol>
  *   <li>within its use's own part, always;
- *   <li>into the pool, if there is room and its use is below its limit. Vital uses come first, and then the requests in the
- *       order in which they began to wait;
+ *   <li>into the pool, if there is room and its use is below its limit. Nobody passes a waiting reservation that is
+ *       more urgent, or as urgent and older;
  *   <li>past the pool, if it is its use's oldest. So every use moves on, and reservations that grow in steps cannot wait for
  *       each other. Requests may overdraw only by a part of the collector's room.
  * </ol>
@@ -36,6 +36,7 @@ public final class MemoryAccount {
     private final Map<Use, Balance> balances = new EnumMap<>(Use.class);
     private final List<Waiter> waiters = new ArrayList<>();
     private long borrowedBytes;
+    private long opened;
 
     private record Waiter(Reservation reservation, long bytes, CompletableFuture<Void> granted) {}
 
@@ -63,7 +64,7 @@ public final class MemoryAccount {
 
     /** Opens an empty reservation. It counts as its use's oldest until it is closed, so it should not lie idle. */
     public synchronized Reservation open(Use use) {
-        Reservation reservation = new Reservation(this, use);
+        Reservation reservation = new Reservation(this, use, opened++);
         balanceOf(use).oldestFirst.add(reservation);
         return reservation;
     }
@@ -79,8 +80,8 @@ public final class MemoryAccount {
     }
 
     /** Opens a reservation for memory that comes and goes, or that can do without. It never counts as the oldest. */
-    public Reservation openGauge(Use use) {
-        return new Reservation(this, use);
+    public synchronized Reservation openGauge(Use use) {
+        return new Reservation(this, use, opened++);
     }
 
     /** Returns what an array of so many bytes takes. One of over half a region takes whole ones. */
@@ -121,6 +122,11 @@ public final class MemoryAccount {
         return balanceOf(use).reservedBytes;
     }
 
+    /** Tells whether a reservation of that use is waiting for room. */
+    public synchronized boolean isAwaited(Use use) {
+        return waiters.stream().anyMatch(waiter -> waiter.reservation().use() == use);
+    }
+
     boolean tryResize(Reservation reservation, long bytes) {
         synchronized (this) {
             if (bytes > reservation.bytes()) {
@@ -140,11 +146,9 @@ public final class MemoryAccount {
             return CompletableFuture.completedFuture(null);
         }
         Waiter waiter = new Waiter(reservation, bytes, new CompletableFuture<>());
-        int place = reservation.use().isVital()
-                ? (int) waiters.stream()
-                        .filter(other -> other.reservation().use().isVital())
-                        .count()
-                : waiters.size();
+        int place = (int) waiters.stream()
+                .filter(other -> other.reservation().comesBefore(reservation))
+                .count();
         waiters.add(place, waiter);
         return waiter.granted();
     }
@@ -188,10 +192,10 @@ public final class MemoryAccount {
         return served;
     }
 
-    /** Tells whether somebody who comes before a new reservation is waiting for the pool. */
+    /** Tells whether somebody who comes before a reservation is waiting for the pool. */
     private boolean isPoolAwaited(Reservation reservation) {
         for (Waiter waiter : waiters) {
-            if ((waiter.reservation().use().isVital() || !reservation.use().isVital()) && waitsForPool(waiter)) {
+            if (waiter.reservation().comesBefore(reservation) && waitsForPool(waiter)) {
                 return true;
             }
         }
@@ -209,7 +213,8 @@ public final class MemoryAccount {
             return true;
         }
         if (isOldest(reservation)) {
-            return reservation.use().isVital() || borrowedBytes + moreBorrowed <= poolBytes + overdraftBytes;
+            return reservation.use().isVital()
+                    || (!poolAwaited && borrowedBytes + moreBorrowed <= poolBytes + overdraftBytes);
         }
         return !poolAwaited && isWithinLimit(reservation, bytes) && borrowedBytes + moreBorrowed <= poolBytes;
     }
@@ -219,7 +224,7 @@ public final class MemoryAccount {
                 <= limitBytes(reservation.use());
     }
 
-    private boolean isOldest(Reservation reservation) {
+    synchronized boolean isOldest(Reservation reservation) {
         SequencedSet<Reservation> open = balanceOf(reservation.use()).oldestFirst;
         return !open.isEmpty() && open.getFirst() == reservation;
     }

@@ -7,10 +7,12 @@ import java.util.concurrent.CompletableFuture;
 public final class Reservation implements AutoCloseable {
     private final MemoryAccount account;
     private final Use use;
+    private final long number;
     private volatile long bytes;
     private boolean closed;
 
-    Reservation(MemoryAccount account, Use use) {
+    Reservation(MemoryAccount account, Use use, long number) {
+        this.number = number;
         this.account = account;
         this.use = use;
     }
@@ -43,6 +45,22 @@ public final class Reservation implements AutoCloseable {
     /** Changes the size without asking. Growing so is for memory that is in use already, and makes others wait. */
     public void resize(long newBytes) {
         account.resize(this, newBytes);
+    }
+
+    /** Tells whether no other reservation of its use comes before this one. */
+    public boolean isOldest() {
+        return account.isOldest(this);
+    }
+
+    /** The more urgent one comes first, and then the older. */
+    boolean comesBefore(Reservation other) {
+        return use.urgency() == other.use.urgency()
+                ? number < other.number
+                : use.urgency().compareTo(other.use.urgency()) < 0;
+    }
+
+    long limitBytes() {
+        return account.limitBytes(use);
     }
 
     /** Tells whether a size could be had if the node did nothing else. */

@@ -9,24 +9,27 @@ public enum Use {
     PASSES("passes", Urgency.VITAL, 220, 1_000),
     MAIL("messages of loops", Urgency.VITAL, 20, 250),
     INPUT("accepted input", Urgency.VITAL, 40, 1_000),
-    JOURNALS("reads of journals", Urgency.VITAL, 30, 125),
+    JOURNALS("reads of journals", Urgency.VITAL, 30, 250),
     NETWORK("frames between nodes", Urgency.VITAL, 10, 1_000),
-    INTAKE("batches that wait for a verdict", Urgency.REQUEST, 10, 250),
-    ANSWERS("answers to other nodes", Urgency.REQUEST, 10, 200),
-    BATCHES("batches of links", Urgency.REQUEST, 10, 200),
-    READS("reads", Urgency.REQUEST, 25, 200),
-    EXPORTS("exports", Urgency.REQUEST, 0, 250),
-    WAITS("calls that wait for windows", Urgency.REQUEST, 30, 120),
-    LISTS("lists of accounts", Urgency.REQUEST, 5, 100),
-    WATCHES("streams of watchlists", Urgency.REQUEST, 0, 50),
-    CONTROL("status and administration", Urgency.REQUEST, 10, 100),
-    CONNECTIONS("connections", Urgency.REQUEST, 20, 150);
+    INTAKE("batches that wait for a verdict", Urgency.PEER, 10, 250),
+    ANSWERS("answers to other nodes", Urgency.PEER, 10, 200),
+    BATCHES("batches of links", Urgency.CLIENT, 10, 200),
+    READS("reads", Urgency.CLIENT, 25, 200),
+    EXPORTS("exports", Urgency.CLIENT, 0, 250),
+    WAITS("calls that wait for windows", Urgency.CLIENT, 30, 80),
+    LISTS("lists of accounts", Urgency.CLIENT, 5, 100),
+    WATCHES("streams of watchlists", Urgency.CLIENT, 0, 35),
+    CONTROL("status and administration", Urgency.CLIENT, 10, 100),
+    CONNECTIONS("connections", Urgency.CLIENT, 20, 100);
 
+    /** In the order in which waiting reservations are served. */
     enum Urgency {
         /** Windows and recovery depend on it. It never waits behind a request, and is never refused for good. */
         VITAL,
+        /** Another node has begun a call, and holds memory until it is answered. */
+        PEER,
         /** Its client can be told to come back. */
-        REQUEST
+        CLIENT
     }
 
     private final String description;
@@ -43,6 +46,10 @@ public enum Use {
 
     public String description() {
         return description;
+    }
+
+    Urgency urgency() {
+        return urgency;
     }
 
     boolean isVital() {

@@ -50,6 +50,7 @@ public record NodeContext(
                 fibers,
                 platform.metadata(),
                 platform.ledgers(),
+                memory(),
                 tuning,
                 Math.min(
                         Math.max(settings.memoryBytes() / HEAP_PER_READ_BYTE, MIN_READ_BYTES),

@@ -7,35 +7,39 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.WindowSummary;
-import dev.windlass.engine.ingest.ReadInput;
+import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.state.CarriedState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Reads published windows, through whichever nodes hold them. Its methods are for fibers, unless they say otherwise. */
 public final class Reads {
-    private static final int PARTITIONS_AT_ONCE = 8;
 
     private final NodeContext node;
     private final ClusterView view;
     private final Walks walks;
+    private final ExportPace pace;
+    private final AnswerSizes sizes;
 
     public Reads(NodeContext node, Walks.Queues queues) {
         this.walks = new Walks(node, queues);
         this.node = node;
         this.view = node.view();
+        this.sizes = new AnswerSizes(node);
+        this.pace = new ExportPace(node.fibers(), view.changed(), view::isLooping);
     }
 
     /** Asks the coordinator, because this node's own knowledge may be behind what another has already shown. */
@@ -90,13 +94,16 @@ public final class Reads {
 
     /** This and the window's methods are for threads that are not fibers. */
     public PublishedWindow open(long window) {
-        return node.fibers().enter(() -> {
+        node.fibers().enter(() -> {
             requireReadable(window, node.settings().keptWindows());
-            return routed(window);
+            return true;
         });
+        return routed(window);
     }
 
+    /** The answers count against the call that the calling thread serves, whichever thread asks. */
     private PublishedWindow routed(long window) {
+        Optional<CallMemory> caller = CallMemory.current();
         return new RoutedWindow(window, node.settings().partitions()) {
             @Override
             public long total(Aggregate total) {
@@ -114,27 +121,24 @@ public final class Reads {
 
             @Override
             protected List<Rows> answer(Query query, List<PartitionRows> requests) {
-                return node.fibers().enter(() -> scatter(window, query.name(), requests));
+                return caller.map(memory -> askFor(memory, window, query.name(), requests))
+                        .orElseGet(() -> node.fibers()
+                                .enter(() -> scatter(window, query.name(), requests, false, (_, _) -> {})));
             }
         };
     }
 
-    /** Reads a page from each of a few partitions, and moves on or removes their positions in {@code unread}. */
-    public List<Rows> nextInput(long window, NavigableMap<Integer, Long> unread) {
-        requireReadable(window, node.settings().keptInputWindows());
-        List<Rows> batches = new ArrayList<>();
-        node.fibers().forEach(unread.keySet().stream().limit(PARTITIONS_AT_ONCE).toList(), partition -> {
-            ReadInput request =
-                    new ReadInput(view.plan().epoch(), partition, window, unread.getOrDefault(partition, 0L));
-            ReadInput.Page page = node.router().callOwner(partition, request);
-            batches.addAll(page.batches());
-            if (page.next() == ReadInput.END) {
-                unread.remove(partition);
-            } else {
-                unread.put(partition, page.next());
-            }
-        });
-        return batches;
+    /** Hands over a window's input on the calling thread, which is not a fiber. */
+    public void readInput(long window, Consumer<Rows> consumer) {
+        InputReader reader = new InputReader(node, window);
+        Supplier<List<Rows>> round = () -> {
+            requireReadable(window, node.settings().keptInputWindows());
+            return reader.next();
+        };
+        boolean bulk = CallMemory.current().filter(CallMemory::isExport).isPresent();
+        while (reader.hasNext()) {
+            node.fibers().enter(bulk ? () -> pace.fetch(round) : round).forEach(consumer);
+        }
     }
 
     /** Returns once this node knows that a window is published, and so has a plan at least as new as its commit. */
@@ -150,7 +154,30 @@ public final class Reads {
         }
     }
 
-    private List<Rows> scatter(long window, String query, List<PartitionRows> requests) {
+    /** This is for threads that are not fibers. */
+    private List<Rows> askFor(CallMemory memory, long window, String query, List<PartitionRows> requests) {
+        AtomicLong taken = new AtomicLong();
+        Supplier<List<Rows>> round = () -> {
+            sizes.awaitRoom(memory, query, requests);
+            return scatter(window, query, requests, memory.isExport(), (ask, arrived) -> {
+                long bytes = sizes.measure(query, ask.requests(), arrived.rows());
+                memory.take(bytes);
+                taken.addAndGet(bytes);
+            });
+        };
+        try {
+            return node.fibers().enter(memory.isExport() ? () -> pace.fetch(round) : round);
+        } finally {
+            memory.give(taken.get());
+        }
+    }
+
+    private List<Rows> scatter(
+            long window,
+            String query,
+            List<PartitionRows> requests,
+            boolean bulk,
+            BiConsumer<Ask, Ask.Answers> onArrival) {
         Map<Integer, Rows> answers = new TreeMap<>();
         return node.router().withPlan(plan -> {
             Map<Integer, List<PartitionRows>> byOwner = requests.stream()
@@ -158,13 +185,14 @@ public final class Reads {
                     .collect(Collectors.groupingBy(
                             request -> plan.owners()[request.partition()], TreeMap::new, Collectors.toList()));
             node.fibers().forEach(byOwner.entrySet(), share -> {
-                Ask ask = new Ask(plan.epoch(), window, query, share.getValue());
+                Ask ask = new Ask(plan.epoch(), window, query, share.getValue(), bulk);
                 Ask.Answers answered = node.rpc()
                         .call(
                                 share.getKey(),
                                 ask,
                                 Router.RESEND_MILLIS,
-                                () -> view.plan().epoch() == plan.epoch());
+                                () -> view.plan().epoch() == plan.epoch(),
+                                arrived -> onArrival.accept(ask, arrived));
                 for (int index = 0; index < answered.rows().size(); index++) {
                     answers.put(
                             ask.requests().get(index).partition(),

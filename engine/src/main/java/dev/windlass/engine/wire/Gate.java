@@ -1,15 +1,14 @@
 package dev.windlass.engine.wire;
 
-import dev.windlass.engine.EngineException;
+import dev.windlass.engine.memory.Reservation;
 
 /** Bounds the memory of the requests that a node has received and not yet answered. Any thread may call it. */
+@FunctionalInterface
 public interface Gate<Q> {
     /**
-     * Counts a request that has just arrived. It must not wait.
+     * Reserves for a request that has just arrived, until it is answered. It must not wait.
      *
      * @throws EngineException to refuse the request
      */
-    void enter(Q request);
-
-    void leave(Q request);
+    Reservation enter(Q request);
 }

@@ -2,6 +2,7 @@ package dev.windlass.engine.wire;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.schema.Encoding;
 import java.lang.reflect.ParameterizedType;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,7 +39,7 @@ public final class Rpc {
     private IntConsumer crashWatcher = _ -> {};
     private long nextCall;
 
-    private record OpenCall(int node, CompletableFuture<Record> answer) {}
+    private record OpenCall(int node, Consumer<Record> onArrival, CompletableFuture<Record> answer) {}
 
     /** {@code firstCall} is random, so that an answer to an earlier process on this node matches no call. */
     public Rpc(int self, Fibers fibers, Network network, long firstCall) {
@@ -105,20 +107,19 @@ public final class Rpc {
 
     /** Like {@link #serve}, for large requests. The gate is asked on the network's thread, before one waits for a turn. */
     public <R extends Record, Q extends Record & Request<R>> void serveThrough(
-            Gate<Q> gate, Class<Q> type, Function<Q, R> handler) {
+            Gate<Q> gate, Class<Q> type, BiFunction<Q, Reservation, R> handler) {
         addRoute(new Route(type, answerClassOf(type), Runnable::run, (sender, envelope) -> {
             Q request = type.cast(envelope.body());
+            Reservation reservation;
             try {
-                gate.enter(request);
+                reservation = gate.enter(request);
             } catch (EngineException refusal) {
                 refuse(sender, envelope, refusal);
                 return;
             }
             fibers.spawn(() -> {
-                try {
-                    answer(sender, envelope, () -> handler.apply(request), /* mayWait= */ true);
-                } finally {
-                    gate.leave(request);
+                try (reservation) {
+                    answer(sender, envelope, () -> handler.apply(request, reservation), /* mayWait= */ true);
                 }
             });
         }));
@@ -167,13 +168,22 @@ public final class Rpc {
      *
      * @throws EngineException if the handler threw one, or no answer came
      */
-    @SuppressWarnings("unchecked") // The answer was decoded as, or produced by a handler of, the request's R.
     public <R extends Record, Q extends Record & Request<R>> R call(
             int node, Q request, long timeoutMillis, BooleanSupplier stillWanted) {
+        return call(node, request, timeoutMillis, stillWanted, _ -> {});
+    }
+
+    /**
+     * Like {@link #call(int, Record, long, BooleanSupplier)}, for a large answer. {@code onArrival} sees it before it waits for the
+     * caller's turn, on any thread, and may drop it by throwing an {@link EngineException}.
+     */
+    @SuppressWarnings("unchecked") // The answer was decoded as, or produced by a handler of, the request's R.
+    public <R extends Record, Q extends Record & Request<R>> R call(
+            int node, Q request, long timeoutMillis, BooleanSupplier stillWanted, Consumer<R> onArrival) {
         long call = nextCall++;
         long start = fibers.now();
         CompletableFuture<Record> answer = new CompletableFuture<>();
-        openCalls.put(call, new OpenCall(node, answer));
+        openCalls.put(call, new OpenCall(node, body -> onArrival.accept((R) body), answer));
         try {
             send(node, request.lane(), new Envelope(Envelope.Kind.REQUEST, call, request), /* mayWait= */ true);
             while (!fibers.awaitDone(answer, POLL_MILLIS)) {
@@ -265,7 +275,12 @@ public final class Rpc {
                     .completeExceptionally(EngineException.unavailable(
                             "Node " + self + " runs a release that cannot read the answer of node " + open.node()));
         } else if (open != null) {
-            open.answer().complete(envelope.body());
+            try {
+                open.onArrival().accept(envelope.body());
+                open.answer().complete(envelope.body());
+            } catch (EngineException refusal) {
+                open.answer().completeExceptionally(refusal);
+            }
         }
     }
 

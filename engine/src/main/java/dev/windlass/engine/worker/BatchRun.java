@@ -5,6 +5,7 @@ import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
 import dev.windlass.engine.ingest.PassInput;
 import dev.windlass.engine.loop.Lockstep;
+import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.PartitionLoop;
 import dev.windlass.engine.loop.Tally;
@@ -37,6 +38,7 @@ final class BatchRun {
     private final List<Partition> partitions;
     private final Batch batch;
     private final Lockstep loops;
+    private final LoopMemory memory;
     private final Mail firstInbox;
     private final long[] records;
     private final List<Report.Result> results = new ArrayList<>();
@@ -59,6 +61,7 @@ final class BatchRun {
         this.partitions = partitions;
         this.batch = batch;
         this.loops = new Lockstep(threads, partitions.size());
+        this.memory = new LoopMemory(node.memory());
         this.firstInbox = exchange.mail(barrier(-1));
         this.records = new long[batch.windows().length];
         this.passes = new Preparer.Pass[partitions.size()];
@@ -68,6 +71,12 @@ final class BatchRun {
     }
 
     Report.Finished run() {
+        try (memory) {
+            return runAll();
+        }
+    }
+
+    private Report.Finished runAll() {
         int atOnce = node.catalog().job().overlapsWindows() ? MAX_WINDOWS_AT_ONCE : 1;
         while (results.size() < records.length) {
             if (started < records.length && loops.size() < atOnce) {
@@ -139,7 +148,7 @@ final class BatchRun {
         Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
         places().forEach(place -> shares.put(shareAt.apply(place), log(place)));
         var limits = new WindowLoop.Limits(
-                node.settings().partitions(), node.settings().maxSupersteps(), exchange.bufferBytes());
+                node.settings().partitions(), node.settings().maxSupersteps(), exchange.bufferBytes(), memory);
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);

@@ -150,6 +150,7 @@ final class OwnedPartitions {
     }
 
     Usage reportUsage() {
+        admission.recount();
         return new Usage(
                 node.platform().pages().capacityBytes() - admission.filterBytes(),
                 replicas.footprints(),

@@ -7,13 +7,18 @@ import dev.windlass.engine.Verdict;
 import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
+import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Intake;
 import dev.windlass.engine.ingest.ReadInput;
 import dev.windlass.engine.ingest.Submit;
+import dev.windlass.engine.memory.CallMemory;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Origin;
+import dev.windlass.engine.read.AnswerSizes;
 import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
 import dev.windlass.engine.read.QueryQueue;
@@ -26,31 +31,63 @@ import java.util.function.BooleanSupplier;
 
 /** Answers the requests that go to a partition's owner. */
 final class OwnerDesk {
+    /** The fiber that answers. */
+    private static final int CALL_BYTES = 2 << 10;
+
     private final NodeContext node;
     private final ClusterView view;
     private final OwnedPartitions partitions;
     private final BooleanSupplier attemptIsReady;
+    /** Exports and backups take turns, so that few of their pages are in the heap, and other reads find a thread. */
+    private final Permits bulkReads;
+
+    private final AnswerSizes sizes;
 
     private OwnerDesk(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
         this.node = node;
         this.view = node.view();
         this.partitions = partitions;
         this.attemptIsReady = attemptIsReady;
+        this.sizes = new AnswerSizes(node);
+        this.bulkReads = new Permits(node.fibers(), node.platform().scheduler().cores());
     }
 
     static void open(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
         OwnerDesk desk = new OwnerDesk(node, partitions, attemptIsReady);
-        node.rpc().serveThrough(new Intake(node, partitions.admission().outstanding()), Submit.class, desk::submit);
-        node.rpc().serve(ReadInput.class, desk::readInput);
+        Intake intake = new Intake(node, partitions.admission().outstanding());
+        node.rpc().serveThrough(intake, Submit.class, (request, room) -> {
+            intake.awaitRoom(request, room);
+            return desk.submit(request);
+        });
+        node.rpc().serve(ReadInput.class, request -> desk.bulkReads.call(() -> desk.readInput(request)));
         node.rpc()
                 .serve(
                         Follow.class,
                         follow -> partitions
                                 .restored(follow.partition(), Partition::state)
                                 .end());
-        node.rpc().serve(Ask.class, desk::answer);
-        node.rpc().serve(BackupCalls.ReadPage.class, desk::readPage);
+        node.rpc()
+                .serveThrough(
+                        desk::reserveFor,
+                        Ask.class,
+                        (ask, room) -> ask.bulk()
+                                ? desk.bulkReads.call(() -> desk.answer(ask, room))
+                                : desk.answer(ask, room));
+        node.rpc().serve(BackupCalls.ReadPage.class, request -> desk.bulkReads.call(() -> desk.readPage(request)));
         node.rpc().serve(BackupCalls.LoadPage.class, desk::loadPage);
+    }
+
+    /** The cluster's exports are few, and each has one round of questions under way for each of its streams. */
+    private Reservation reserveFor(Ask ask) {
+        long bytes = CALL_BYTES
+                + node.memory()
+                        .sizeOf(ask.requests().stream().map(PartitionRows::rows).toList());
+        if (!ask.bulk()) {
+            return node.memory().reserve(Use.ANSWERS, bytes);
+        }
+        Reservation room = node.memory().openGauge(Use.EXPORTS);
+        room.resize(bytes);
+        return room;
     }
 
     private Verdict submit(Submit request) {
@@ -89,7 +126,10 @@ final class OwnerDesk {
         return new BackupCalls.Wanted(loader.load(origin.window(), request.page()));
     }
 
-    private Ask.Answers answer(Ask ask) {
+    private Ask.Answers answer(Ask ask, Reservation room) {
+        CallMemory memory = new CallMemory(room);
+        memory.take(room.bytes());
+        sizes.awaitRoom(memory, ask.query(), ask.requests());
         Query query = node.catalog().requireQuery(ask.query());
         List<CompletableFuture<Rows>> answers = new ArrayList<>();
         for (PartitionRows request : ask.requests()) {
@@ -101,7 +141,10 @@ final class OwnerDesk {
                                 .restored(request.partition(), owned -> owned.stateAsOf(ask.window()))
                                 .queries();
                     });
-            answers.add(queue.answer(query, request.rows(), ask.window()));
+            answers.add(queue.answer(query, request.rows(), ask.window()).thenApply(rows -> {
+                memory.take(sizes.measure(ask.query(), List.of(request), List.of(rows)));
+                return rows;
+            }));
         }
         return new Ask.Answers(node.fibers().awaitAll(answers));
     }

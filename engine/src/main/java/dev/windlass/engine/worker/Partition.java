@@ -121,7 +121,12 @@ final class Partition {
     private void runInput() {
         InputLog log = input.restore(journal -> {
             InputLog restored = new InputLog(node, journal, shared.admission(), this::noteInput);
-            restored.restore(number);
+            try {
+                restored.restore(number);
+            } catch (RuntimeException e) {
+                restored.close();
+                throw e;
+            }
             restored.dropPublished();
             shared.admission().credit().inherit(restored.backlogBytes());
             preparer = new Preparer(node, number, restored);

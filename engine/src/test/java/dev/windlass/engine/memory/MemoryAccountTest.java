@@ -81,7 +81,7 @@ class MemoryAccountTest {
     }
 
     @Test
-    void freedMemoryGoesToAVitalUseFirstAndThenToTheRequestThatHasWaitedLongest() {
+    void freedMemoryGoesToAVitalUseFirstAndThenToTheOldestRequest() {
         List<Reservation> held = fill(Use.EXPORTS);
         List.of(Use.BATCHES, Use.READS, Use.JOURNALS).forEach(this::fill);
         CompletableFuture<Void> large = account.open(Use.READS).growWhenFree(3 * PIECE);

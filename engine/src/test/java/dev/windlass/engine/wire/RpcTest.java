@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.ThreadScheduler;
 import dev.windlass.engine.protocol.CoordinatorCalls.ReleaseHold;
@@ -16,7 +19,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -74,22 +76,16 @@ class RpcTest {
     void aGateRefusesARequestBeforeItWaitsForATurn() {
         CompletableFuture<Void> holdsTurn = new CompletableFuture<>();
         CompletableFuture<Void> refused = new CompletableFuture<>();
-        Semaphore room = new Semaphore(1);
-        Gate<ReleaseHold> gate = new Gate<>() {
-            @Override
-            public void enter(ReleaseHold request) {
-                if (!room.tryAcquire()) {
-                    throw EngineException.unavailable("No room");
-                }
-                asked.complete(null);
+        MemoryAccount account = MemoryAccount.unlimited();
+        Gate<ReleaseHold> gate = _ -> {
+            if (account.reservedBytes(Use.INTAKE) > 0) {
+                throw EngineException.unavailable("No room");
             }
-
-            @Override
-            public void leave(ReleaseHold request) {
-                room.release();
-            }
+            Reservation reservation = account.reserve(Use.INTAKE, 1);
+            asked.complete(null);
+            return reservation;
         };
-        ends[1].rpc.serveThrough(gate, ReleaseHold.class, _ -> new Request.Done());
+        ends[1].rpc.serveThrough(gate, ReleaseHold.class, (_, _) -> new Request.Done());
         ends[0].rpc.serve(ReleaseHold.class, _ -> new Request.Done());
         ends[1].fibers.spawn(() -> {
             holdsTurn.complete(null);
@@ -104,7 +100,8 @@ class RpcTest {
         refused.complete(null);
 
         assertThat(first.get()).isNotNull();
-        room.acquireUninterruptibly();
+        assertThat(ends[1].fibers.enter(() -> account.reservedBytes(Use.INTAKE)))
+                .isZero();
     }
 
     @Test
@@ -149,7 +146,7 @@ class RpcTest {
                 ends[0].sent.add(new byte[0]);
                 otherRan.complete(null);
             });
-            Ask ask = new Ask(0, 0, "echo", List.of(new PartitionRows(0, rows)));
+            Ask ask = new Ask(0, 0, "echo", List.of(new PartitionRows(0, rows)), false);
             return ends[0].rpc.call(1, ask, Fibers.FOREVER, () -> true);
         });
 

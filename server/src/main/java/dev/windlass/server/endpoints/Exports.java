@@ -2,6 +2,9 @@ package dev.windlass.server.endpoints;
 
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.memory.Use;
+import dev.windlass.engine.read.InputReader;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
@@ -24,6 +27,12 @@ record Exports(Backend backend) {
     /** A row's questions and answers, in all the copies that one round makes of them. */
     private static final int BYTES_PER_ROW_AT_ONCE = 200;
 
+    /** A page of a store or of merges as it arrives, with what is made of it. */
+    static final int PAGE_BYTES = 8 << 20;
+
+    /** An export reads on several threads only if so many like it would fit. */
+    private static final int EXPORTS_SIDE_BY_SIDE = 4;
+
     void labels(Call call, Reply reply) throws IOException {
         Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
         Optional<Integer> part = call.parameter("part", Numbers.between(0, parts.orElse(MAX_PARTS) - 1));
@@ -33,43 +42,73 @@ record Exports(Backend backend) {
         LabelsFormat format = call.parameter("format", LabelsFormat::parse).orElse(LabelsFormat.CSV);
         long window = backend.windowFor(call);
         ComponentsReader.Export export = backend.reader(window).export(part.orElse(0), parts.orElse(1));
-        call.reserve((long) export.rowsAtOnce() * BYTES_PER_ROW_AT_ONCE);
-        switch (format) {
-            case CSV -> {
-                try (ReadAhead<List<byte[]>> pages = readAhead(export, LabelsCsv::spell)) {
-                    LabelsCsv.write(pages, csvOf(window, reply));
+        long streamBytes = (long) export.rowsAtOnce()
+                * BYTES_PER_ROW_AT_ONCE
+                / export.streams().size();
+        long affordableBytes = call.room().account().limitBytes(Use.EXPORTS) / EXPORTS_SIDE_BY_SIDE;
+        int atOnce =
+                Math.clamp(affordableBytes / streamBytes, 1, export.streams().size());
+        long writerBytes = format == LabelsFormat.PARQUET ? LabelsParquet.HELD_BYTES : 0;
+        try (Engine.Seat _ = begin(backend, call, atOnce * streamBytes + writerBytes)) {
+            switch (format) {
+                case CSV -> {
+                    try (ReadAhead<List<byte[]>> pages = readAhead(export, atOnce, LabelsCsv::spell)) {
+                        LabelsCsv.write(pages, csvOf(window, reply));
+                    }
                 }
-            }
-            case PARQUET -> {
-                call.reserve(LabelsParquet.HELD_BYTES);
-                try (ReadAhead<Labels> pages = readAhead(export, page -> page)) {
-                    LabelsParquet.write(pages, streamOf(window, LabelsParquet.MEDIA_TYPE, reply));
+                case PARQUET -> {
+                    try (ReadAhead<Labels> pages = readAhead(export, atOnce, page -> page)) {
+                        LabelsParquet.write(pages, streamOf(window, LabelsParquet.MEDIA_TYPE, reply));
+                    }
                 }
             }
         }
     }
 
-    private <T> ReadAhead<T> readAhead(ComponentsReader.Export export, Function<Labels, T> finish) {
-        return new ReadAhead<>(export.streams().stream()
-                .map(stream -> givingWay(stream, finish))
-                .toList());
+    private static <T> ReadAhead<T> readAhead(ComponentsReader.Export export, int atOnce, Function<Labels, T> finish) {
+        return new ReadAhead<>(
+                export.streams().stream()
+                        .map(stream -> finished(stream, finish))
+                        .toList(),
+                atOnce);
     }
 
     void merges(Call call, Reply reply) {
         long window = backend.windowInPath(call);
-        LabelsCsv.writeMerges(givingWay(backend.ringReader(window).merges(), page -> page), csvOf(window, reply));
+        Iterator<Labels> pages = backend.ringReader(window).merges();
+        try (Engine.Seat _ = begin(backend, call, PAGE_BYTES)) {
+            LabelsCsv.writeMerges(pages, csvOf(window, reply));
+        }
     }
 
     void links(Call call, Reply reply) {
         backend.requireComponents();
         long window = backend.windowInPath(call);
-        LinksCsv csv = LinksCsv.ofExport(csvOf(window, reply));
-        backend.engine().readInput(window, csv::write);
-        csv.flush();
+        try (Engine.Seat _ = begin(backend, call, InputReader.heapBytes(backend.settings()))) {
+            LinksCsv csv = LinksCsv.ofExport(csvOf(window, reply));
+            backend.engine().readInput(window, csv::write);
+            csv.flush();
+        }
     }
 
-    private <T> Iterator<T> givingWay(Iterator<Labels> pages, Function<Labels, T> finish) {
-        return new GivingWay<>(pages, finish, backend.engine()::awaitIdle);
+    /** Gets the memory for an export's pages and its seat in the cluster, before anything is sent. */
+    static Engine.Seat begin(Backend backend, Call call, long bytes) {
+        call.room().expect(bytes);
+        return backend.engine().takeExportSeat();
+    }
+
+    private static <T> Iterator<T> finished(Iterator<Labels> pages, Function<Labels, T> finish) {
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return pages.hasNext();
+            }
+
+            @Override
+            public T next() {
+                return finish.apply(pages.next());
+            }
+        };
     }
 
     static OutputStream csvOf(long window, Reply reply) {

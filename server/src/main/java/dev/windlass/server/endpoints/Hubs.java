@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Scratch;
+import dev.windlass.engine.read.InputReader;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.links.LinkCounter;
@@ -40,7 +41,9 @@ final class Hubs {
             throw EngineException.noLongerKept(window);
         }
         reply.json(new Busiest(
-                window, links, busiestOf(window, links).stream().limit(limit).toList()));
+                window,
+                links,
+                busiestOf(call, window, links).stream().limit(limit).toList()));
     }
 
     void denyList(Call call, Reply reply) {
@@ -56,17 +59,19 @@ final class Hubs {
     }
 
     /** A node counts one window at a time, which bounds the memory, scratch space and cores that counting takes. */
-    private synchronized List<LinkCounter.Count> busiestOf(long window, long links) {
-        List<LinkCounter.Count> busiest = counted.computeIfAbsent(window, _ -> count(window, links));
+    private synchronized List<LinkCounter.Count> busiestOf(Call call, long window, long links) {
+        List<LinkCounter.Count> busiest = counted.computeIfAbsent(window, _ -> count(call, window, links));
         if (counted.size() > REMEMBERED_WINDOWS) {
             counted.pollFirstEntry();
         }
         return busiest;
     }
 
-    private List<LinkCounter.Count> count(long window, long links) {
+    private List<LinkCounter.Count> count(Call call, long window, long links) {
         Engine engine = backend.engine();
-        try (Scratch.Region scratch = backend.services().scratch().open()) {
+        try (Engine.Seat _ = Exports.begin(
+                        backend, call, LinkCounter.heapBytes(links) + InputReader.heapBytes(backend.settings()));
+                Scratch.Region scratch = backend.services().scratch().open()) {
             LinkCounter counter = new LinkCounter(links, scratch);
             engine.readInput(window, counter::add);
             return counter.busiest(MAX_LIMIT);

@@ -1,5 +1,7 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.engine.Engine;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
@@ -38,7 +40,10 @@ record Jobs(Backend backend) {
     void export(Call call, Reply reply) throws IOException {
         StoreColumns<?, ?> store = storeOf(call);
         long window = backend.windowFor(call);
-        store.writeCsv(backend.engine().open(window), Exports.csvOf(window, reply));
+        PublishedWindow published = backend.engine().open(window);
+        try (Engine.Seat _ = Exports.begin(backend, call, Exports.PAGE_BYTES)) {
+            store.writeCsv(published, Exports.csvOf(window, reply));
+        }
     }
 
     void entry(Call call, Reply reply) {

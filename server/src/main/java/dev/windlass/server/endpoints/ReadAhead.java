@@ -11,17 +11,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Takes pages from several slow sources in turn, each of which fetches one page ahead on a thread of its own. */
+/** Takes pages from slow sources. A few are read at a time, each one page ahead on a thread of its own. */
 final class ReadAhead<T> implements Iterator<T>, AutoCloseable {
     private record Fetch<T>(Iterator<T> source, CompletableFuture<Optional<T>> page) {}
 
     private final ExecutorService threads;
     private final Queue<Fetch<T>> fetches = new ArrayDeque<>();
 
+    private final Queue<Iterator<T>> unstarted;
+
     ReadAhead(List<Iterator<T>> sources) {
+        this(sources, sources.size());
+    }
+
+    ReadAhead(List<Iterator<T>> sources, int atOnce) {
         threads = Executors.newFixedThreadPool(
-                sources.size(), Thread.ofPlatform().name("export-", 0).daemon().factory());
-        sources.forEach(this::fetch);
+                atOnce, Thread.ofPlatform().name("export-", 0).daemon().factory());
+        unstarted = new ArrayDeque<>(sources);
+        while (fetches.size() < atOnce && !unstarted.isEmpty()) {
+            fetch(unstarted.remove());
+        }
     }
 
     /** Throws what a source threw. */
@@ -29,6 +38,9 @@ final class ReadAhead<T> implements Iterator<T>, AutoCloseable {
     public boolean hasNext() {
         while (!fetches.isEmpty() && Futures.resultOf(fetches.element().page()).isEmpty()) {
             fetches.remove();
+            if (!unstarted.isEmpty()) {
+                fetch(unstarted.remove());
+            }
         }
         return !fetches.isEmpty();
     }

@@ -17,9 +17,6 @@ record Rings(Backend backend) {
     private static final int DEFAULT_MEMBERS = 1_000;
     private static final int DEFAULT_LIMIT = 100;
 
-    /** Every partition offers its own first rings. Those with text for a label take more, and are counted as they arrive. */
-    private static final int BYTES_PER_OFFERED_RING = 48;
-
     private static final int BYTES_PER_LINK = 500;
 
     record Members(
@@ -62,11 +59,11 @@ record Rings(Backend backend) {
         int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_RINGS);
         long maxSize = call.parameter("max_size", Numbers::parse).orElse(Long.MAX_VALUE);
         long window = backend.windowFor(call);
-        call.room()
-                .expect((long) limit
-                        * (Accounts.BYTES_PER_RESULT + backend.settings().partitions() * BYTES_PER_OFFERED_RING));
+
         RingReader reader = backend.ringReader(window);
-        reply.json(new Top(window, Problem.onBadInput(() -> reader.top(order, limit, maxSize))));
+        List<RingReader.Ring> rings = Problem.onBadInput(() -> reader.top(order, limit, maxSize));
+        call.room().holdOnly((long) rings.size() * Accounts.BYTES_PER_RESULT);
+        reply.json(new Top(window, rings));
     }
 
     void path(Call call, Reply reply) {

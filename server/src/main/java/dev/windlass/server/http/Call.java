@@ -89,10 +89,6 @@ public final class Call {
         return room;
     }
 
-    public void reserve(long bytes) {
-        room.take(bytes);
-    }
-
     /** Refuses whatever the route's endpoint would pass over, before that endpoint has any effect. */
     void requireOnlyWhatIsTakenBy(Route route) {
         UnknownNames unknown = new UnknownNames("parameter", route.parameters().apply(this));

@@ -4,14 +4,21 @@ import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** One call's part of the node's memory. The call's thread waits a little for room, and is then refused with a 429. */
 public final class CallRoom implements AutoCloseable {
-    /** Long enough to ride out a burst, and well below the time after which a client gives up. */
-    private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+    /** Long enough to ride out a burst. */
+    private static final Duration USUAL_WAIT = Duration.ofSeconds(1);
+
+    /**
+     * In a long queue a call comes first just as its time runs out, and a large one would never see enough memory come free. So
+     * the first may wait this much longer, which is still less than the time after which a client gives up.
+     */
+    private static final Duration EXTRA_WAIT = Duration.ofSeconds(2);
 
     /** The request and its reply as objects, the buffers of a JSON writer, and the stack of a fiber or a virtual thread. */
     private static final int WAITING_CALL_BYTES = 28 << 10;
@@ -23,7 +30,7 @@ public final class CallRoom implements AutoCloseable {
     private final CallMemory memory;
     private final Runnable onDelay;
     private final int ownBytes;
-    private long patienceNanos = LONGEST_WAIT.toNanos();
+    private long waitedNanos;
     private boolean delayed;
 
     /** {@code onDelay} is told once, before the call first waits or is refused. */
@@ -78,16 +85,25 @@ public final class CallRoom implements AutoCloseable {
             delayed = true;
             onDelay.run();
         }
+        CompletableFuture<Void> granted = reservation.growWhenFree(total);
+        if (!await(granted, USUAL_WAIT) && !(reservation.isOldest() && await(granted, USUAL_WAIT.plus(EXTRA_WAIT)))) {
+            throw Problem.of(reservation.refusal(total));
+        }
+    }
+
+    /** {@code limit} is for all of this call's waits together. */
+    private boolean await(CompletableFuture<Void> granted, Duration limit) {
         long startNanos = System.nanoTime();
         try {
-            reservation.growWhenFree(total).get(patienceNanos, TimeUnit.NANOSECONDS);
+            granted.get(limit.toNanos() - waitedNanos, TimeUnit.NANOSECONDS);
+            return true;
         } catch (TimeoutException | ExecutionException _) {
-            throw Problem.of(reservation.refusal(total));
+            return false;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-            throw Problem.of(reservation.refusal(total));
+            return false;
         } finally {
-            patienceNanos -= System.nanoTime() - startNanos;
+            waitedNanos += System.nanoTime() - startNanos;
         }
     }
 }

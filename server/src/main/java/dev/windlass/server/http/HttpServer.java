@@ -25,7 +25,12 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 10_000;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int ACCEPT_QUEUE = 1_024;
-    private static final int READ_BUFFER_BYTES = 64 << 10;
+
+    /** A connection has such a buffer outside the heap while it is read, so a small node's are small. */
+    private static final int MIN_READ_BUFFER_BYTES = 8 << 10;
+
+    private static final int MAX_READ_BUFFER_BYTES = 64 << 10;
+    private static final int READ_BUFFER_BYTES_PER_THREAD = 128;
     private static final int MIN_THREADS = 4;
 
     /** Threads that no lane can take, so that a refusal never waits for one. */
@@ -36,8 +41,8 @@ public final class HttpServer implements AutoCloseable {
 
     private static final int TLS_CONNECTION_BYTES = 10_000;
 
-    /** Jetty would keep up to an eighth of the heap's size in idle buffers outside it, and as much again inside. */
-    private static final int IDLE_BUFFER_BYTES_PER_THREAD = 16 << 10;
+    /** Buffers that the pool does not keep are freed only by a collection, so it must keep as many as all threads use. */
+    private static final int POOLED_BYTES_PER_THREAD = 96 << 10;
 
     private final Server server;
     private final ServerConnector connector;
@@ -61,16 +66,19 @@ public final class HttpServer implements AutoCloseable {
         int maxThreads = Math.min(laneThreads, capacity.threads()) + SPARE_THREADS;
         QueuedThreadPool threads = new QueuedThreadPool(maxThreads, MIN_THREADS);
         threads.setName("http");
-        long idleBufferBytes = (long) maxThreads * IDLE_BUFFER_BYTES_PER_THREAD;
+        long pooledBytes = (long) maxThreads * POOLED_BYTES_PER_THREAD;
         server = new Server(
                 threads,
                 null,
-                new ArrayByteBufferPool(0, -1, READ_BUFFER_BYTES, -1, READ_BUFFER_BYTES, idleBufferBytes));
+                new ArrayByteBufferPool(0, -1, MAX_READ_BUFFER_BYTES, -1, MAX_READ_BUFFER_BYTES, pooledBytes));
 
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
         http.setRequestHeaderSize(MAX_HEADER_BYTES);
-        http.setInputBufferSize(READ_BUFFER_BYTES);
+        http.setInputBufferSize(Math.clamp(
+                Long.highestOneBit((long) capacity.threads() * READ_BUFFER_BYTES_PER_THREAD),
+                MIN_READ_BUFFER_BYTES,
+                MAX_READ_BUFFER_BYTES));
         // Each connection would have its own cache of headers, of about 100 KB.
         http.setHeaderCacheSize(0);
         // Otherwise a header that differs only in case from an earlier one on its connection is read as that one.

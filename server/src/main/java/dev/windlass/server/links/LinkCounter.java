@@ -23,10 +23,14 @@ import java.util.concurrent.ThreadLocalRandom;
  * scratch space, and then one group at a time is counted. A busy account makes its group long, but its table no larger.
  */
 public final class LinkCounter {
-    private static final int ENDS_PER_GROUP = 1 << 18;
+    /** What a distinct account with the longest id takes in a group's table. */
+    private static final int TABLE_BYTES_PER_END = 200;
+
+    /** A group's ends that are not spilled yet, in arrays that have grown. */
+    private static final int BYTES_PER_GROUP = 32 << 10;
 
     /** Leaves room for the last end, so that nearly every chunk fills whole pages of scratch space. */
-    private static final int SPILL_FROM_BYTES = (32 << 10) - 2 * AccountId.MAX_BYTES;
+    private static final int SPILL_FROM_BYTES = (16 << 10) - 2 * AccountId.MAX_BYTES;
 
     private static final int COUNT = 1;
     private static final Comparator<Count> BUSIEST_FIRST =
@@ -46,8 +50,18 @@ public final class LinkCounter {
     /** Prepares to count about so many links. */
     public LinkCounter(long links, Scratch.Region scratch) {
         this.scratch = scratch;
-        this.groups = new Group[Math.toIntExact(1 + 2 * links / ENDS_PER_GROUP)];
+        this.groups = new Group[groupsFor(links)];
         Arrays.setAll(groups, _ -> new Group(new Rows(1), new ArrayList<>()));
+    }
+
+    /** Returns the heap that counting so many links takes. */
+    public static long heapBytes(long links) {
+        return 2L * groupsFor(links) * BYTES_PER_GROUP;
+    }
+
+    /** More groups take more memory while the ends are dealt, and less when one is counted. This many make the sum smallest. */
+    private static int groupsFor(long links) {
+        return 1 + (int) Math.sqrt(2.0 * links * TABLE_BYTES_PER_END / BYTES_PER_GROUP);
     }
 
     public void add(Rows links) {

@@ -40,6 +40,10 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     /** A thread that serves a call takes about 200 KiB outside the heap, for its stack and its socket's buffers. */
     private static final long TOTAL_PER_CALL_THREAD = 6 * MIB;
 
+    private static final int TOTAL_PER_CODE_BYTE = 16;
+    private static final long MIN_CODE_BYTES = 36 * MIB;
+    private static final long MAX_CODE_BYTES = 240 * MIB;
+
     public MemoryBudget {
         if (totalBytes < MIN_BYTES) {
             throw new IllegalArgumentException("A node needs --memory %s or more".formatted(Sizes.format(MIN_BYTES)));
@@ -126,6 +130,11 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
                 .getVMOption("G1HeapRegionSize")
                 .getValue());
         return new MemoryAccount(accountedBytes(heapBytes), Math.max(1, regionBytes));
+    }
+
+    /** Returns the room for compiled code. Left alone, the JVM keeps code that it no longer runs until it has 240 MiB. */
+    public long codeBytes() {
+        return Math.clamp(totalBytes / TOTAL_PER_CODE_BYTE / MIB * MIB, MIN_CODE_BYTES, MAX_CODE_BYTES);
     }
 
     /** Returns how many calls the node can afford to serve on threads of their own. */

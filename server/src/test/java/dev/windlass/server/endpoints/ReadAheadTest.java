@@ -22,6 +22,17 @@ class ReadAheadTest {
     }
 
     @Test
+    void furtherSourcesStartAsEarlierOnesEnd() {
+        List<Iterator<Integer>> sources = List.of(
+                List.of(1, 2).iterator(),
+                Collections.emptyIterator(),
+                List.of(3, 4).iterator());
+        try (var pages = new ReadAhead<>(sources, 1)) {
+            assertThat(pages).toIterable().containsExactly(1, 2, 3, 4);
+        }
+    }
+
+    @Test
     void aSourceThatFailsIsNotTakenForFinished() {
         Iterator<Integer> failing = Stream.of(1, 0).map(divisor -> 1 / divisor).iterator();
         try (var pages = new ReadAhead<>(List.of(List.of(1).iterator(), failing))) {

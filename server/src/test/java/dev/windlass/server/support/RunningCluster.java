@@ -89,6 +89,14 @@ public record RunningCluster(Launch launch, Path directory, int port, Login logi
         return get(0, "/v1/windows/" + window + "?wait=1m").json();
     }
 
+    /** Returns a process's resident memory on Linux, without the mapped files, which are page cache. */
+    public static long anonymousMib(ProcessHandle process) throws IOException {
+        return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+                .filter(line -> line.startsWith("RssAnon:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
+                .sum();
+    }
+
     public static void await(String what, BooleanSupplier condition) {
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {

@@ -17,17 +17,18 @@ import java.util.stream.IntStream;
 
 /** The nodes of one cluster, all started. */
 public final class Cluster {
-    /** Some tests shrink the heap below the size of one request. */
-    private static final long LEAST_ACCOUNT_BYTES = 1 << 20;
+    /** Tests shrink the heap, for the sake of small passes, below the size of the answers by which they are checked. */
+    private static final long LEAST_ACCOUNT_BYTES = 16 << 20;
 
     private final Site site;
-    private final EngineSettings settings;
+    private EngineSettings settings;
     private final Tuning tuning;
     private final Workload workload;
 
     private final Node[] engines;
     private final SimScratch[] scratches;
     private final Platform[] platforms;
+    private long accountBytes;
     private long pageBytes = 1 << 30;
     private JobPlan plan;
 
@@ -35,6 +36,7 @@ public final class Cluster {
     public Cluster(World world, EngineSettings settings, Tuning tuning, Workload workload, JobPlan plan) {
         this.site = new Site(world, settings.nodes());
         this.settings = settings;
+        this.accountBytes = Math.max(LEAST_ACCOUNT_BYTES, settings.memoryBytes());
         // A test that shrinks the heap shrinks the filters with it, and leaves the state room to grow.
         this.tuning = tuning.withFilterBytes(settings.memoryBytes() / 4);
         this.workload = workload;
@@ -55,7 +57,7 @@ public final class Cluster {
         if (!process(node).isAlive()) {
             NodeProcess process = site.topology().machine(node).boot();
             scratches[node] = new SimScratch(site.meter(), process);
-            MemoryAccount memory = new MemoryAccount(Math.max(LEAST_ACCOUNT_BYTES, settings.memoryBytes()), 1);
+            MemoryAccount memory = new MemoryAccount(accountBytes, 1);
             platforms[node] = site.platformFor(process, scratches[node], pageBytes, memory);
             engines[node] = Node.start(node, settings, tuning, plan, platforms[node]);
         }
@@ -81,6 +83,23 @@ public final class Cluster {
     /** Gives the nodes that start from now on that much memory for their state. */
     public void setPageBytes(long bytes) {
         pageBytes = bytes;
+    }
+
+    /** Gives the nodes that start from now on that much heap. */
+    public void setMemoryBytes(long bytes) {
+        accountBytes = bytes;
+        settings = new EngineSettings(
+                settings.nodes(),
+                settings.partitions(),
+                settings.window(),
+                settings.grace(),
+                settings.clock(),
+                settings.futureWindows(),
+                settings.keptWindows(),
+                settings.keptInputWindows(),
+                settings.keyRetention(),
+                settings.maxSupersteps(),
+                bytes);
     }
 
     public PagePool pages(int node) {

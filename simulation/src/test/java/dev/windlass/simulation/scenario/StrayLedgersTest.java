@@ -159,6 +159,7 @@ class StrayLedgersTest {
                     fibers,
                     platform.metadata(),
                     platform.ledgers(),
+                    platform.memory(),
                     Tuning.defaults().withSegmentBytes(SEGMENT_BYTES),
                     4 << 20);
             fibers.spawn(() -> {

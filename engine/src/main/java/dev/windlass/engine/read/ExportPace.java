@@ -1,0 +1,49 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.fiber.Signal;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Makes all of a node's exports give way to windows. While a loop runs, they fetch one page at a time between them, with long
+ * pauses. So their share of a busy node does not grow with their number, and they still end if loops run without a break.
+ */
+final class ExportPace {
+    /** An export works on a page for about as long again after fetching it, so this leaves it a quarter of a core. */
+    private static final int PAUSES_PER_FETCH = 7;
+
+    /** A fetch that has waited for a failover says nothing about the work in it. */
+    private static final long MAX_PAUSE_MILLIS = 1_000;
+
+    private final Fibers fibers;
+    private final Signal loopsChanged;
+    private final BooleanSupplier isLooping;
+    private final Permits besideLoops;
+    private long pauseMillis;
+
+    ExportPace(Fibers fibers, Signal loopsChanged, BooleanSupplier isLooping) {
+        this.fibers = fibers;
+        this.loopsChanged = loopsChanged;
+        this.isLooping = isLooping;
+        this.besideLoops = new Permits(fibers, 1);
+    }
+
+    <T> T fetch(Supplier<T> page) {
+        Optional<T> fetched = isLooping.getAsBoolean()
+                ? besideLoops.call(() -> loopsChanged.await(() -> !isLooping.getAsBoolean(), pauseMillis)
+                        ? Optional.empty()
+                        : Optional.of(timed(page)))
+                : Optional.empty();
+        return fetched.orElseGet(() -> timed(page));
+    }
+
+    private <T> T timed(Supplier<T> page) {
+        long start = fibers.now();
+        T fetched = page.get();
+        pauseMillis = Math.min(PAUSES_PER_FETCH * (fibers.now() - start + 1), MAX_PAUSE_MILLIS);
+        return fetched;
+    }
+}

@@ -1,0 +1,59 @@
+package dev.windlass.engine.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.platform.ThreadScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ExportPaceTest {
+    private static final long FETCH_MILLIS = 2;
+
+    private final Fibers fibers = new Fibers(new ThreadScheduler(1), 1);
+    private final Signal changed = new Signal(fibers);
+    private boolean looping;
+    private final ExportPace pace = new ExportPace(fibers, changed, () -> looping);
+
+    @Test
+    void besideALoopAllExportsFetchInTurnWithAPauseInProportion() {
+        looping = true;
+        List<Long> starts = new ArrayList<>();
+
+        fibers.enter(() -> {
+            fibers.forEach(
+                    List.of(1, 2, 3, 4),
+                    export -> pace.fetch(() -> {
+                        starts.add(fibers.now());
+                        fibers.sleep(FETCH_MILLIS);
+                        return export;
+                    }));
+            return true;
+        });
+
+        assertThat(starts).hasSize(4);
+        assertThat(IntStream.range(1, 4)).allMatch(next -> starts.get(next) - starts.get(next - 1) >= 8 * FETCH_MILLIS);
+    }
+
+    @Test
+    void withoutALoopTheyFetchSideBySide() {
+        List<Integer> fetching = new ArrayList<>();
+        List<Boolean> met = new ArrayList<>();
+
+        fibers.enter(() -> {
+            fibers.forEach(
+                    List.of(1, 2, 3),
+                    export -> pace.fetch(() -> {
+                        fetching.add(export);
+                        changed.raise();
+                        return met.add(changed.await(() -> fetching.size() == 3, 60_000));
+                    }));
+            return true;
+        });
+
+        assertThat(met).containsExactly(true, true, true);
+    }
+}
