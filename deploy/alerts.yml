@@ -95,6 +95,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value | humanizePercentage }} of links are {{ $labels.verdict }}, and will be in no window."}
 
+      - alert: WindlassAuditLogIncomplete
+        expr: increase(windlass_audit_losses_total{log=~"admin|ingest", cause="unwritten"}[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} could not write its audit log '{{ $labels.log }}'. Look at its disk, and keep its own log, which has the missing changes."}
+
       # The last line spares a cluster that has had no links yet.
       - alert: WindlassNoLinksArriving
         expr: |

@@ -13,7 +13,7 @@ export function authorization() {
 export function askForToken() {
   const hasTried = sessionStorage.getItem(KEY) !== null;
   dialog.querySelector('p').textContent = hasTried
-    ? 'That token is not known, or has been revoked.'
+    ? 'That token is not known, has expired or has been revoked.'
     : 'This cluster needs a token. It is kept until you close this tab.';
   dialog.showModal();
 }

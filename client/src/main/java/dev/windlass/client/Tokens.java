@@ -3,6 +3,7 @@ package dev.windlass.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Manages a secured cluster's tokens. Each call needs the role {@code admin}. */
 public final class Tokens {
@@ -27,7 +28,14 @@ public final class Tokens {
      * it: revoke that token, and create it again.
      */
     public String create(String name, List<String> roles) {
-        Call call = Call.postJson("/v1/tokens/" + Call.escape(name), Map.of()).with("roles", String.join(",", roles));
+        return create(name, roles, null);
+    }
+
+    /** Like {@link #create(String, List)}, for a token that expires after a time, unless that is null. */
+    public String create(String name, List<String> roles, @Nullable Duration ttl) {
+        Call call = Call.postJson("/v1/tokens/" + Call.escape(name), Map.of())
+                .with("roles", String.join(",", roles))
+                .with("ttl", ttl == null ? null : ttl.toMillis() + "ms");
         return transport.json(call, Creation.class).token();
     }
 

@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.http.Access.ADMIN;
 import static dev.windlass.server.http.Access.ANY_ROLE;
 import static dev.windlass.server.http.Access.INGEST;
+import static dev.windlass.server.http.Access.OWN_LISTS;
 import static dev.windlass.server.http.Access.PUBLIC;
 import static dev.windlass.server.http.Access.READ;
 
@@ -108,12 +109,13 @@ public final class Routes {
                 post("/v1/deny-list/remove", ADMIN, lists, hubs::allow).withBody(),
                 get("/v1/watchlists", READ, lists, watching::all),
                 get("/v1/watchlists/{name}", READ, lists, watching::one),
-                post("/v1/watchlists/{name}/add", READ, lists, watching::add).withBody(),
-                post("/v1/watchlists/{name}/remove", READ, lists, watching::remove)
+                post("/v1/watchlists/{name}/add", OWN_LISTS, lists, watching::add)
+                        .withBody(),
+                post("/v1/watchlists/{name}/remove", OWN_LISTS, lists, watching::remove)
                         .withBody(),
                 post("/v1/watchlists/{name}/owner", ADMIN, lists, watching::handOver)
                         .withBody(),
-                delete("/v1/watchlists/{name}", READ, lists, watching::delete),
+                delete("/v1/watchlists/{name}", OWN_LISTS, lists, watching::delete),
                 get("/v1/watchlists/{name}/events", READ, watchers, watching::events)
                         .taking("window", "at"),
                 get("/v1/backup", ADMIN, backups, backup::describe).taking("window", "at"),

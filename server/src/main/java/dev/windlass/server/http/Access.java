@@ -7,6 +7,8 @@ public enum Access {
     /** Every token. The reply names no account. */
     ANY_ROLE,
     READ,
+    /** As for a read, but the call changes a watchlist. */
+    OWN_LISTS,
     INGEST,
     ADMIN
 }

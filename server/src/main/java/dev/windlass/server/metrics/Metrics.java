@@ -33,6 +33,12 @@ public final class Metrics {
             .labelNames("verdict")
             .withoutExemplars()
             .register(registry);
+    private final Counter auditLosses = Counter.builder()
+            .name("windlass_audit_losses_total")
+            .help("Lines of an audit log that could not be written, and files that were deleted early for their size.")
+            .labelNames("log", "cause")
+            .withoutExemplars()
+            .register(registry);
     private final Counter requests = Counter.builder()
             .name("windlass_http_requests_total")
             .help("Requests that this node has answered.")
@@ -51,6 +57,7 @@ public final class Metrics {
     public Metrics() {
         // A series that starts at zero lets an alert see its first increase.
         List.of("accepted", "late", "future", "invalid", "denied").forEach(links::initLabelValues);
+        List.of("ingest", "admin").forEach(log -> auditLosses.initLabelValues(log, "unwritten"));
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
@@ -86,6 +93,10 @@ public final class Metrics {
 
     public void countLinks(String verdict, long count) {
         links.labelValues(verdict).inc(count);
+    }
+
+    public void countAuditLoss(String log, String cause) {
+        auditLosses.labelValues(log, cause).inc();
     }
 
     public void countRequest(String route, int status, long nanos) {

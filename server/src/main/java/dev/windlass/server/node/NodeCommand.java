@@ -25,6 +25,7 @@ import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.security.AuditOptions;
 import dev.windlass.server.security.NodeSecurity;
 import dev.windlass.server.text.Sizes;
 import java.io.FileOutputStream;
@@ -94,6 +95,9 @@ public final class NodeCommand implements Callable<Integer> {
             paramLabel = "DIR",
             description = "This host's folder from 'windlass credentials'. Turns on TLS, tokens and the audit log.")
     private @Nullable Path credentials;
+
+    @Mixin
+    private AuditOptions audit = new AuditOptions();
 
     @Option(
             names = "--unprotected",
@@ -179,7 +183,7 @@ public final class NodeCommand implements Callable<Integer> {
                 agree(config, settings, platform.metadata()).forEngine();
         backend.attach(engineSettings);
         if (security.isPresent()) {
-            security.get().start(platform.metadata(), data.resolve("audit"));
+            security.get().start(platform.metadata(), data.resolve("audit"), audit, backend.metrics());
         }
         backend.attach(Services.on(platform));
         Tuning tuning = Tuning.defaults()

@@ -2,8 +2,10 @@ package dev.windlass.server.remote;
 
 import dev.windlass.client.Token;
 import dev.windlass.client.WindlassClient;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,23 +32,40 @@ public final class TokenCommands {
                 description = "read, ingest or admin.")
         private List<String> roles;
 
+        @Option(
+                names = "--ttl",
+                paramLabel = "D",
+                description = "How long it is valid, such as 90d. Default: until it is revoked.")
+        private @Nullable Duration ttl;
+
         @Override
         int run(WindlassClient client) {
-            System.out.println(client.tokens().create(name, roles));
+            System.out.println(client.tokens().create(name, roles, ttl));
             return 0;
         }
     }
 
-    @Command(name = "list", description = "Print each token's name, roles and time of creation.")
+    @Command(name = "list", description = "Print each token's name, roles, time of creation and any expiry.")
     static final class ListAll extends RemoteCommand {
         @Override
         int run(WindlassClient client) {
             for (Token token : client.tokens().list()) {
                 System.out.printf(
-                        "%-24s %-18s %s%n",
-                        token.name(), String.join(",", token.roles()), Instant.ofEpochMilli(token.createdAt()));
+                        "%-24s %-18s %s%s%n",
+                        token.name(),
+                        String.join(",", token.roles()),
+                        Instant.ofEpochMilli(token.createdAt()),
+                        expiryOf(token));
             }
             return 0;
+        }
+
+        private static String expiryOf(Token token) {
+            Long millis = token.expiresAt();
+            if (millis == null) {
+                return "";
+            }
+            return (millis > System.currentTimeMillis() ? "  expires " : "  expired ") + Instant.ofEpochMilli(millis);
         }
     }
 

@@ -1,101 +1,130 @@
 package dev.windlass.server.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.cluster.RareLog;
-import dev.windlass.server.http.Guard.Arrival;
+import dev.windlass.server.text.Sizes;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.json.JsonWriteFeature;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
-/** Records who asked this node for what, as lines of JSON in a bounded number of files. */
+/** One of a node's audit logs: what it writes, what it keeps, and how it tells of a line that is lost. */
 final class AuditLog {
-    /** Each has files of its own, so that a flood of one kind cannot push out the records of another. */
-    enum Trail {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+    private static final long MAX_FILE_BYTES = 16 << 20;
+    private static final int MIN_FILES = 8;
+
+    /** Each has a log of its own, so that a flood of one kind cannot push out the records of another. */
+    enum Kind {
         READ,
         INGEST,
+        /** Every change but input. These alone are synced, and are kept for their full time whatever they take. */
         ADMIN,
-        REFUSED
+        REFUSED;
+
+        String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
-    static final long FILE_BYTES = 8 << 20;
-    static final int FILES = 8;
-
-    private static final int FORMAT = 1;
-    private static final int MAX_TEXT_CHARS = 4_096;
-
-    /** In plain ASCII, a client's text can neither start a line nor steer a terminal. */
-    private static final JsonMapper JSON =
-            JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
-
-    private final RareLog failures = new RareLog(LoggerFactory.getLogger(AuditLog.class));
-    private final Path directory;
+    private final RareLog failures = new RareLog(LOG);
+    private final RareLog crowding = new RareLog(LOG);
+    private final Kind kind;
+    private final AuditOptions options;
+    private final InstantSource clock;
+    private final BiConsumer<String, String> onLoss;
+    private final AuditFiles files;
     private final long fileBytes;
+    private final AtomicLong unwritten = new AtomicLong();
+    private volatile boolean full;
 
-    AuditLog(Path directory, long fileBytes) {
-        this.directory = directory;
-        this.fileBytes = fileBytes;
+    /** {@code onLoss} gets the log's name and the cause. */
+    AuditLog(Path directory, Kind kind, AuditOptions options, InstantSource clock, BiConsumer<String, String> onLoss) {
+        this.kind = kind;
+        this.options = options;
+        this.clock = clock;
+        this.onLoss = onLoss;
+        fileBytes = Math.min(MAX_FILE_BYTES, options.bytes / MIN_FILES);
+        files = new AuditFiles(directory, kind.word(), fileBytes, clock);
     }
 
-    /** Tells whether the line was written. The status is null for a call that has no reply, or none yet. */
-    boolean record(
-            Trail trail, Arrival call, @Nullable Token token, byte @Nullable [] jsonBody, @Nullable Integer status) {
-        ObjectNode line = JSON.createObjectNode()
-                .put("format", FORMAT)
-                .put("time", Instant.now().toString())
-                .put("token", token == null ? null : token.name())
-                .put("address", call.address())
-                .put("method", call.method())
-                .put("target", excerpt(call.target()))
-                .put("status", status);
-        if (call.idempotencyKey() != null) {
-            line.put("key", excerpt(call.idempotencyKey()));
-        }
-        if (jsonBody != null) {
-            line.put("body", excerpt(new String(jsonBody, 0, Math.min(jsonBody.length, 2 * MAX_TEXT_CHARS), UTF_8)))
-                    .put("body_bytes", jsonBody.length);
-        }
+    /** Tells whether the line was written. If not, the caller must refuse the call. */
+    boolean tryRecord(AuditLine line) {
+        long lostBefore = unwritten.get() == 0 ? 0 : unwritten.getAndSet(0);
         try {
-            append(trail, (JSON.writeValueAsString(line) + "\n").getBytes(UTF_8));
+            files.append(line.toJson(clock.instant(), lostBefore), kind == Kind.ADMIN);
             return true;
         } catch (IOException e) {
-            failures.warn("Cannot write the audit log: " + e);
+            unwritten.addAndGet(lostBefore);
+            failures.warn("Cannot write the audit log '%s': %s".formatted(kind.word(), e));
             return false;
         }
     }
 
-    /** Opens the file for each line, so that an operator may move or delete it at any time. */
-    private synchronized void append(Trail trail, byte[] line) throws IOException {
-        Path current = file(trail, 0);
-        long bytes = current.toFile().length();
-        if (bytes == 0) {
-            Files.createDirectories(directory, Credentials.OWNER_ONLY);
-        } else if (bytes + line.length > fileBytes) {
-            for (int age = FILES - 1; age > 0; age--) {
-                if (Files.exists(file(trail, age - 1))) {
-                    Files.move(file(trail, age - 1), file(trail, age), StandardCopyOption.ATOMIC_MOVE);
-                }
+    /** Records a call that goes on in any case. A change that cannot be written goes to the node's own log. */
+    void record(AuditLine line) {
+        if (!tryRecord(line)) {
+            unwritten.incrementAndGet();
+            onLoss.accept(kind.word(), "unwritten");
+            if (kind == Kind.ADMIN) {
+                LOG.warn(
+                        "The audit log lacks this change: {}",
+                        new String(line.toJson(clock.instant(), 0), US_ASCII).strip());
             }
         }
-        Files.write(current, line, CREATE, APPEND);
     }
 
-    private Path file(Trail trail, int age) {
-        return directory.resolve(trail.name().toLowerCase(Locale.ROOT) + (age == 0 ? "" : "." + age) + ".jsonl");
+    /** Tells whether the log has used up its space, and may delete nothing. */
+    boolean isFull() {
+        return full;
     }
 
-    private static String excerpt(String text) {
-        String safe = Secrets.redact(text);
-        return safe.substring(0, Math.min(safe.length(), MAX_TEXT_CHARS));
+    /** Deletes and compresses older files. For one thread, which calls it every few seconds. */
+    void tidy() {
+        try {
+            files.look();
+            for (List<File> plain = trim(); !plain.isEmpty(); plain = trim()) {
+                files.compress(plain.getLast());
+            }
+        } catch (IOException e) {
+            failures.warn("Cannot tidy the audit log '%s': %s".formatted(kind.word(), e));
+        }
+    }
+
+    /** Returns the files that are left to compress. */
+    private List<File> trim() throws IOException {
+        List<File> older = files.older();
+        long excess = fileBytes + older.stream().mapToLong(File::length).sum() - options.bytes;
+        Instant oldestKept = clock.instant().minus(options.age);
+        int deleted = 0;
+        for (File file : older) {
+            Instant lastLine = Instant.ofEpochMilli(file.lastModified());
+            if (lastLine.isBefore(oldestKept)) {
+                LOG.info("The audit log's file {} is older than --audit-keep, and is deleted", file.getName());
+            } else if (excess > 0 && kind != Kind.ADMIN) {
+                onLoss.accept(kind.word(), "size");
+                crowding.warn("The audit log '%s' has reached --audit-size %s, so its lines up to %s are deleted early"
+                        .formatted(kind.word(), Sizes.format(options.bytes), lastLine));
+            } else {
+                break;
+            }
+            excess -= file.length();
+            Files.deleteIfExists(file.toPath());
+            deleted++;
+        }
+        full = excess > 0;
+        return older.stream()
+                .skip(deleted)
+                .filter(file -> !AuditFiles.isCompressed(file))
+                .toList();
     }
 }

@@ -9,12 +9,21 @@ import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.metrics.Metrics;
+import dev.windlass.server.security.AuditLog.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +33,7 @@ public final class NodeSecurity implements Guard {
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+    private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
     private static final int MAX_TOKEN_CALLS = 16;
 
     private record Started(TokenGuard guard, TokenCalls calls) {}
@@ -54,7 +64,7 @@ public final class NodeSecurity implements Guard {
         return List.of(
                 new Route("GET", "/v1/tokens", Access.ADMIN, lane, (_, reply) -> calls().list(reply)),
                 new Route("POST", "/v1/tokens/{name}", Access.ADMIN, lane, (call, reply) -> calls().create(call, reply))
-                        .taking("roles"),
+                        .taking("roles", "ttl"),
                 new Route(
                         "POST",
                         "/v1/tokens/{name}/revoke",
@@ -64,11 +74,22 @@ public final class NodeSecurity implements Guard {
     }
 
     /** Waits until the cluster has this node's first tokens, and keeps the node's copy of all tokens fresh from then on. */
-    public void start(Metadata metadata, Path auditDirectory) throws IOException, InterruptedException {
+    public void start(Metadata metadata, Path auditDirectory, AuditOptions options, Metrics metrics)
+            throws IOException, InterruptedException {
         TokenRegister register = new TokenRegister(metadata);
         KnownTokens known = adoptFirstTokens(register);
-        AuditLog audit = new AuditLog(auditDirectory, AuditLog.FILE_BYTES);
-        started = new Started(new TokenGuard(known, audit), new TokenCalls(register, known));
+        InstantSource clock = InstantSource.system();
+        Map<Kind, AuditLog> audit = new EnumMap<>(Kind.class);
+        ScheduledExecutorService tidier = Executors.newScheduledThreadPool(
+                Kind.values().length, Thread.ofPlatform().name("audit").daemon().factory());
+        for (Kind kind : Kind.values()) {
+            AuditLog each = new AuditLog(auditDirectory, kind, options, clock, metrics::countAuditLoss);
+            audit.put(kind, each);
+            var _ = tidier.scheduleWithFixedDelay(each::tidy, 0, TIDY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        started = new Started(
+                new TokenGuard(known, kind -> Objects.requireNonNull(audit.get(kind)), clock),
+                new TokenCalls(register, known));
         Thread.ofPlatform().name("tokens").daemon().start(() -> keepFresh(known));
     }
 

@@ -23,7 +23,7 @@ enum Role {
     static Optional<Role> neededFor(Access access) {
         return switch (access) {
             case PUBLIC, ANY_ROLE -> Optional.empty();
-            case READ -> Optional.of(READ);
+            case READ, OWN_LISTS -> Optional.of(READ);
             case INGEST -> Optional.of(INGEST);
             case ADMIN -> Optional.of(ADMIN);
         };

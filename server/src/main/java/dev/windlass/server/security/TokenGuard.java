@@ -4,37 +4,84 @@ import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.User;
-import dev.windlass.server.security.AuditLog.Trail;
+import dev.windlass.server.security.AuditLog.Kind;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lets in the requests whose bearer token has the role that their route needs, and audits them. */
-record TokenGuard(KnownTokens tokens, AuditLog audit) implements Guard {
+record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSource clock) implements Guard {
     private static final String SCHEME = "Bearer ";
+
+    /** Enough for a whole list of usual ids, since a change is of no use without its accounts. */
+    private static final int MAX_CHANGE_CHARS = 512 << 10;
 
     @Override
     public Visit admit(Arrival arrival) throws InterruptedException {
         Optional<Token> found = identify(arrival.authorization());
         if (found.isEmpty()) {
-            audit.record(Trail.REFUSED, arrival, null, null, 401);
-            throw new Problem(
+            throw refusal(
+                    arrival,
+                    null,
                     401,
                     arrival.authorization() == null
                             ? "This cluster needs a token, in the header Authorization: Bearer, or in WINDLASS_TOKEN"
                             : "The token is not known, or has been revoked");
         }
         Token token = found.get();
+        if (token.hasExpired(clock.millis())) {
+            throw refusal(arrival, token, 401, expiryOf(token));
+        }
         Optional<Role> role = Role.neededFor(arrival.access());
         if (role.isPresent() && !token.roles().contains(role.get())) {
-            audit.record(Trail.REFUSED, arrival, token, null, 403);
-            throw new Problem(403, "This call needs the role %s, which %s lacks".formatted(role.get(), token.name()));
+            throw refusal(
+                    arrival,
+                    token,
+                    403,
+                    "This call needs the role %s, which %s lacks".formatted(role.get(), token.name()));
         }
+        Optional<Kind> kind = kindOf(arrival);
+        if (kind.equals(Optional.of(Kind.ADMIN))) {
+            announceChange(arrival, token);
+        }
+        return new Watched(arrival, token, kind);
+    }
+
+    private static Optional<Kind> kindOf(Arrival arrival) {
+        return switch (arrival.access()) {
+            case PUBLIC, ANY_ROLE -> Optional.empty();
+            case READ -> Optional.of(Kind.READ);
+            case INGEST -> Optional.of(Kind.INGEST);
+            case OWN_LISTS, ADMIN -> Optional.of(arrival.changesNothing() ? Kind.READ : Kind.ADMIN);
+        };
+    }
+
+    /** A change must leave a trace also if the node dies before it replies. */
+    private void announceChange(Arrival arrival, Token token) {
+        AuditLog log = audit.apply(Kind.ADMIN);
+        AuditLine line = new AuditLine(arrival, token, null);
         if (arrival.access() == Access.ADMIN) {
-            // A change must leave a trace also if the node dies before it replies.
-            audit.record(Trail.ADMIN, arrival, token, null, null);
+            // It goes on in any case, or a full disk would keep a leaked token from being revoked.
+            log.record(line);
+        } else if (log.isFull()) {
+            throw new Problem(
+                    503, "This node's audit log of changes has reached --audit-size, so it changes no watchlist");
+        } else if (!log.tryRecord(line)) {
+            throw new Problem(503, "This node cannot write its audit log, so it changes no watchlist");
         }
-        return new Watched(arrival, token);
+    }
+
+    private Problem refusal(Arrival arrival, @Nullable Token token, int status, String detail) {
+        audit.apply(Kind.REFUSED).record(new AuditLine(arrival, token, status));
+        return new Problem(status, detail);
+    }
+
+    private static String expiryOf(Token token) {
+        return "The token %s expired at %s"
+                .formatted(token.name(), Instant.ofEpochMilli(Objects.requireNonNull(token.expiresAt())));
     }
 
     private Optional<Token> identify(@Nullable String authorization) throws InterruptedException {
@@ -49,11 +96,14 @@ record TokenGuard(KnownTokens tokens, AuditLog audit) implements Guard {
         private final Arrival arrival;
         private final Token token;
         private byte @Nullable [] jsonBody;
-        private boolean recorded;
 
-        Watched(Arrival arrival, Token token) {
+        /** The log that is still owed this call's outcome. */
+        private Optional<Kind> owed;
+
+        Watched(Arrival arrival, Token token, Optional<Kind> kind) {
             this.arrival = arrival;
             this.token = token;
+            this.owed = kind;
         }
 
         @Override
@@ -72,29 +122,35 @@ record TokenGuard(KnownTokens tokens, AuditLog audit) implements Guard {
             if (arrival.changesNothing() && !tokens.isStillValid(token)) {
                 throw new Problem(401, "The token has been revoked");
             }
-            // Ingest and administration go on, or a full disk would keep a leaked token from being revoked.
-            if (!recordOnce(200) && arrival.access() == Access.READ) {
+            if (arrival.changesNothing() && token.hasExpired(clock.millis())) {
+                throw new Problem(401, expiryOf(token));
+            }
+            if (arrival.access() != Access.READ || owed.isEmpty()) {
+                recordOutcome(200);
+                return;
+            }
+            owed = Optional.empty();
+            if (!audit.apply(Kind.READ).tryRecord(lineFor(Kind.READ, 200))) {
                 throw new Problem(503, "This node cannot write its audit log, so it answers no reads");
             }
         }
 
         @Override
         public void onFailure(@Nullable Integer status) {
-            recordOnce(status);
+            recordOutcome(status);
             if (Objects.equals(status, 403)) {
-                audit.record(Trail.REFUSED, arrival, token, jsonBody, status);
+                audit.apply(Kind.REFUSED).record(lineFor(Kind.REFUSED, status));
             }
         }
 
-        private boolean recordOnce(@Nullable Integer status) {
-            recorded = recorded
-                    || switch (arrival.access()) {
-                        case PUBLIC, ANY_ROLE -> true;
-                        case READ -> audit.record(Trail.READ, arrival, token, jsonBody, status);
-                        case INGEST -> audit.record(Trail.INGEST, arrival, token, jsonBody, status);
-                        case ADMIN -> audit.record(Trail.ADMIN, arrival, token, jsonBody, status);
-                    };
-            return recorded;
+        private void recordOutcome(@Nullable Integer status) {
+            owed.ifPresent(kind -> audit.apply(kind).record(lineFor(kind, status)));
+            owed = Optional.empty();
+        }
+
+        private AuditLine lineFor(Kind kind, @Nullable Integer status) {
+            return new AuditLine(
+                    arrival, token, status, jsonBody, kind == Kind.ADMIN ? MAX_CHANGE_CHARS : AuditLine.MAX_TEXT_CHARS);
         }
     }
 }

@@ -11,14 +11,16 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The valid tokens, as the metadata holds them. A node's file of first tokens has the same form.
+ * The tokens that are not revoked, as the metadata holds them. A node's file of first tokens has the same form.
  *
  * @param adopted the hash of every first token ever taken in, so that a restart does not bring back a revoked one
  */
 record TokenList(int format, List<Token> tokens, List<String> adopted) {
     static final int MAX_TOKENS = 1_000;
 
-    private static final int FORMAT = 1;
+    /** Format 1 had no expiry, and a release that ignored it would accept a token for ever. */
+    private static final int FORMAT = 2;
+
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
@@ -31,7 +33,7 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
         try {
             JsonNode tree = JSON.readTree(json);
             int format = tree.required("format").asInt();
-            if (format != FORMAT) {
+            if (format > FORMAT) {
                 throw new IOException("%s has format %d, and this release reads format %d: use a newer Windlass"
                         .formatted(source, format, FORMAT));
             }
@@ -53,21 +55,26 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
         if (tokens.contains(token)) {
             return this;
         }
-        if (named(token.name()).isPresent()) {
+        // One that has expired is kept to tell its holder why it is refused, until its name or its place is needed.
+        List<Token> kept = tokens.stream()
+                .filter(old -> !old.hasExpired(token.createdAt())
+                        || (!old.name().equals(token.name()) && tokens.size() < MAX_TOKENS))
+                .toList();
+        if (kept.stream().anyMatch(old -> old.name().equals(token.name()))) {
             throw new Problem(409, "There is a token named " + token.name() + ". Revoke it, or choose another name");
         }
-        if (tokens.size() >= MAX_TOKENS) {
+        if (kept.size() >= MAX_TOKENS) {
             throw new Problem(409, "A cluster holds at most " + MAX_TOKENS + " tokens");
         }
-        return new TokenList(FORMAT, plus(tokens, token), adopted);
+        return new TokenList(FORMAT, plus(kept, token), adopted);
     }
 
-    TokenList without(Token token) {
+    TokenList without(Token token, long nowMillis) {
         List<Token> rest = others(token.name());
         if (!tokens.contains(token)) {
             return this;
         }
-        if (rest.stream().noneMatch(other -> other.roles().contains(Role.ADMIN))) {
+        if (rest.stream().noneMatch(other -> other.roles().contains(Role.ADMIN) && !other.hasExpired(nowMillis))) {
             throw new Problem(409, token.name() + " is the last token with the role admin. Create another first");
         }
         return new TokenList(FORMAT, rest, adopted);

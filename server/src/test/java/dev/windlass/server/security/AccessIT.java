@@ -58,6 +58,30 @@ class AccessIT {
     }
 
     @Test
+    void aTokenExpiresAndWhatItChangedIsRecordedApartFromWhatItRead() {
+        var created = admin.post("/v1/tokens/temp?roles=read&ttl=4s", "{}").json();
+        Caller temp = admin.as(created.get("token").asString());
+        temp.post("/v1/watchlists/temps/add", ACCOUNT_7).text();
+        temp.get("/v1/watchlists/temps").text();
+
+        RunningCluster.await("the expiry", () -> temp.get("/v1/status").status() == 401);
+
+        assertThat(System.currentTimeMillis())
+                .isGreaterThanOrEqualTo(created.get("expires_at").asLong());
+        temp.get("/v1/watchlists").problem(401, "temp expired at");
+        assertThat(admin.get("/v1/tokens").text()).contains("\"expires_at\":" + created.get("expires_at"));
+        assertThat(directory.resolve("data/node-0/audit/admin.jsonl"))
+                .content()
+                .contains("/temps/add\",\"status\":200")
+                .doesNotContain("GET");
+        assertThat(directory.resolve("data/node-0/audit/read.jsonl"))
+                .content()
+                .contains("/temps")
+                .doesNotContain("/temps/add");
+        admin.post("/v1/tokens/never?roles=read&ttl=0s", "{}").problem(400, "'ttl'");
+    }
+
+    @Test
     void anAdministratorChangesAnyListAndHandsItOver() {
         ann.post("/v1/watchlists/handed/add", ACCOUNT_7).text();
 

@@ -3,17 +3,30 @@ package dev.windlass.server.security;
 import static dev.windlass.server.security.KnownTokensTest.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Guard.Arrival;
 import dev.windlass.server.http.Guard.Visit;
+import dev.windlass.server.security.AuditLog.Kind;
 import dev.windlass.server.support.Caller;
 import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,17 +34,29 @@ import tools.jackson.databind.JsonNode;
 
 class AuditTest {
     private static final int FILE_BYTES = 10_000;
+    private static final int FILES = 8;
+    private static final Duration LIFETIME = Duration.ofDays(1_000);
 
     private final String secret = Secrets.create();
+    private final Map<Kind, AuditLog> logs = new EnumMap<>(Kind.class);
+    private final List<String> losses = new ArrayList<>();
+    private Instant now = Instant.now();
     private Path audit;
     private TokenGuard guard;
 
     @BeforeEach
     void start(@TempDir Path directory) throws InterruptedException {
         TokenRegister register = new TokenRegister(new FlakyMetadata());
-        register.update(list -> list.with(new Token("ann", List.of(Role.values()), 0, Secrets.hash(secret))));
+        long expiry = now.plus(LIFETIME).toEpochMilli();
+        register.update(list -> list.with(new Token("ann", List.of(Role.values()), 0, expiry, Secrets.hash(secret))));
         audit = directory.resolve("audit");
-        guard = new TokenGuard(new KnownTokens(register, () -> 0), new AuditLog(audit, FILE_BYTES));
+        AuditOptions options = new AuditOptions();
+        options.bytes = FILES * FILE_BYTES;
+        for (Kind kind : Kind.values()) {
+            logs.put(
+                    kind, new AuditLog(audit, kind, options, () -> now, (log, cause) -> losses.add(log + " " + cause)));
+        }
+        guard = new TokenGuard(new KnownTokens(register, () -> 0), logs::get, () -> now);
     }
 
     @Test
@@ -75,20 +100,116 @@ class AuditTest {
                     401, () -> guard.admit(new Arrival(Access.READ, "here", "GET", "x".repeat(16_000), null, null)));
         }
 
-        assertThat(audit.toFile().listFiles())
-                .hasSize(AuditLog.FILES + 1)
-                .extracting(File::length)
-                .allMatch(bytes -> bytes <= FILE_BYTES);
+        tidy();
+
+        assertThat(Stream.of(audit.toFile().listFiles((_, name) -> name.startsWith("refused")))
+                        .mapToLong(File::length)
+                        .sum())
+                .isLessThanOrEqualTo(FILES * FILE_BYTES);
+        assertThat(losses).containsOnly("refused size");
         assertThat(audit.resolve("read.jsonl")).content().contains("/v1/accounts/7");
     }
 
     @Test
-    void withoutALogOnlyReadsStop() throws IOException, InterruptedException {
+    void withoutALogReadsAndWatchlistsStopAndOtherChangesAreCounted() throws IOException, InterruptedException {
         Files.createFile(audit);
 
         assertRefused(503, admit(Access.READ, "/v1/labels")::beforeSending);
+        assertRefused(503, () -> admit(Access.OWN_LISTS, "/v1/watchlists/a/add"));
         admit(Access.INGEST, "/v1/links").beforeSending();
         admit(Access.ADMIN, "/v1/tokens/bob/revoke").beforeSending();
+        assertThat(losses).containsExactly("ingest unwritten", "admin unwritten", "admin unwritten");
+
+        Files.delete(audit);
+        admit(Access.ADMIN, "/v1/clock").beforeSending();
+        assertThat(linesOf("admin"))
+                .extracting(line -> line.path("lost_before").asInt(0))
+                .containsExactly(2, 0);
+    }
+
+    @Test
+    void noFloodPushesOutAChangeAndAFullLogRefusesWatchlists() throws IOException, InterruptedException {
+        Random random = new Random(1);
+        List<String> bodies = new ArrayList<>();
+        while (!logs.get(Kind.ADMIN).isFull()) {
+            bodies.add(random.longs(500).boxed().toList().toString());
+            for (Access access : List.of(Access.OWN_LISTS, Access.READ, Access.READ, Access.READ, Access.READ)) {
+                Visit visit = admit(access, "/");
+                visit.onJsonBody(bodies.getLast().getBytes(UTF_8));
+                visit.beforeSending();
+            }
+            tidy();
+        }
+
+        assertRefused(503, () -> admit(Access.OWN_LISTS, "/v1/watchlists/a/add"));
+        admit(Access.ADMIN, "/v1/tokens/bob/revoke").beforeSending();
+        assertThat(losses).containsOnly("read size");
+        assertThat(linesOf("admin").stream()
+                        .filter(line -> line.has("body"))
+                        .map(line -> line.get("body").asString()))
+                .containsExactlyElementsOf(bodies);
+    }
+
+    @Test
+    void filesGoByAgeAlsoThoseOfEarlierReleases() throws IOException, InterruptedException {
+        admit(Access.ADMIN, "/v1/clock").beforeSending();
+        Path earlier = Files.writeString(audit.resolve("admin.1.jsonl"), "{}\n");
+        Files.setLastModifiedTime(earlier, FileTime.from(now.minus(Duration.ofDays(10))));
+
+        for (int[] daysAndLines : new int[][] {{389, 3}, {2, 2}, {10, 0}}) {
+            now = now.plus(Duration.ofDays(daysAndLines[0]));
+            tidy();
+            assertThat(linesOf("admin")).hasSize(daysAndLines[1]);
+        }
+        assertThat(losses).isEmpty();
+    }
+
+    @Test
+    void aChangeIsWrittenWholeAfterItsFileWasMovedOrCut() throws IOException, InterruptedException {
+        admit(Access.ADMIN, "/v1/clock");
+        Files.move(audit.resolve("admin.jsonl"), audit.resolve("shipped"));
+        Files.writeString(audit.resolve("admin.jsonl"), "{\"cut");
+
+        admit(Access.ADMIN, "/v1/job/cancel");
+
+        assertThat(Caller.parse(Files.readAllLines(audit.resolve("admin.jsonl")).get(1))
+                        .get("target")
+                        .asString())
+                .isEqualTo("/v1/job/cancel");
+    }
+
+    @Test
+    void aTokenIsRefusedFromItsExpiryOnAndSoIsItsStream() throws InterruptedException {
+        Arrival events = new Arrival(Access.ANY_ROLE, "here", "GET", "/v1/events", "Bearer " + secret, null);
+        now = now.plus(LIFETIME).minusMillis(1);
+        Visit stream = guard.admit(events);
+        Visit batch = admit(Access.INGEST, "/v1/links");
+        stream.beforeSending();
+
+        now = now.plusMillis(1);
+
+        assertRefused(401, stream::beforeSending);
+        batch.beforeSending();
+        assertThatThrownBy(() -> guard.admit(events)).hasMessageContaining("ann expired at");
+        assertThat(audit.resolve("refused.jsonl")).content().contains("\"token\":\"ann\"");
+    }
+
+    private void tidy() {
+        logs.values().forEach(AuditLog::tidy);
+    }
+
+    /** Returns the lines of all of a log's files, whose names are in the order of time. */
+    private List<JsonNode> linesOf(String log) throws IOException {
+        List<JsonNode> lines = new ArrayList<>();
+        for (File file : Stream.of(audit.toFile().listFiles((_, name) -> name.startsWith(log)))
+                .sorted()
+                .toList()) {
+            try (InputStream raw = new FileInputStream(file);
+                    InputStream in = AuditFiles.isCompressed(file) ? new GZIPInputStream(raw) : raw) {
+                new String(in.readAllBytes(), UTF_8).lines().map(Caller::parse).forEach(lines::add);
+            }
+        }
+        return lines;
     }
 
     private Visit admit(Access access, String target) throws InterruptedException {

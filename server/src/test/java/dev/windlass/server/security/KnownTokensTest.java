@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.server.http.Problem;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -64,7 +65,7 @@ class KnownTokensTest {
 
     @Test
     void aRestartDoesNotBringBackARevokedFirstToken() throws InterruptedException {
-        register.update(list -> list.without(READER));
+        register.update(list -> list.without(READER, 0));
         register.update(list -> list.adopting(FIRST));
 
         assertThat(register.read().tokens()).containsExactly(ADMIN);
@@ -90,15 +91,37 @@ class KnownTokensTest {
 
     @Test
     void keepsTheLastAdministratorAndEachNameForOneToken() {
-        assertRefused(409, () -> register.update(list -> list.without(ADMIN)));
+        assertRefused(409, () -> register.update(list -> list.without(ADMIN, 0)));
         assertRefused(409, () -> register.update(list -> list.with(new Token(READER.name(), READER.roles(), 1, "x"))));
+    }
+
+    @Test
+    void aTokenThatHasExpiredGivesUpItsNameAndIsNoAdministrator() throws InterruptedException {
+        register.update(list -> list.with(new Token("temp", List.of(Role.ADMIN), 0, 100L, "t")));
+        assertRefused(409, () -> register.update(list -> list.with(new Token("temp", List.of(Role.READ), 99, "x"))));
+        assertRefused(409, () -> register.update(list -> list.without(ADMIN, 100)));
+
+        Token successor = new Token("temp", List.of(Role.READ), 100, 200L, "x");
+        register.update(list -> list.with(successor));
+
+        assertThat(register.read().tokens()).containsExactly(ADMIN, READER, successor);
+    }
+
+    @Test
+    void tokensOfFormat1NeverExpire() throws IOException {
+        String stored = """
+                {"format":1,"tokens":[{"name":"first-admin","roles":["admin"],"created_at":0,"sha256":"a"}],"adopted":["a"]}""";
+
+        assertThat(TokenList.fromJson(stored.getBytes(StandardCharsets.UTF_8), "The list")
+                        .tokens())
+                .containsExactly(ADMIN);
     }
 
     @Test
     void refusesANewerFormat() {
         assertThatIOException()
-                .isThrownBy(() -> TokenList.fromJson("{\"format\": 2}".getBytes(StandardCharsets.UTF_8), "The list"))
-                .withMessageContaining("format 2");
+                .isThrownBy(() -> TokenList.fromJson("{\"format\": 3}".getBytes(StandardCharsets.UTF_8), "The list"))
+                .withMessageContaining("format 3");
     }
 
     static void assertRefused(int status, ThrowingCallable call) {

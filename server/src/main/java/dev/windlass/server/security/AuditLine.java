@@ -1,0 +1,73 @@
+package dev.windlass.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.server.http.Guard.Arrival;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.core.util.JsonRecyclerPools;
+
+/**
+ * What an audit log says of one call.
+ *
+ * @param status null for a call that has no reply, or none yet
+ * @param maxBodyChars how much of the body is shown
+ */
+record AuditLine(
+        Arrival call, @Nullable Token token, @Nullable Integer status, byte @Nullable [] jsonBody, int maxBodyChars) {
+    static final int MAX_TEXT_CHARS = 4_096;
+    private static final int FORMAT = 1;
+    private static final int USUAL_BYTES = 256;
+
+    /** In plain ASCII, a client's text can neither start a line nor steer a terminal. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
+
+    AuditLine(Arrival call, @Nullable Token token, @Nullable Integer status) {
+        this(call, token, status, null, 0);
+    }
+
+    /** {@code lostBefore} counts the lines that could not be written since the last that was. */
+    byte[] toJson(Instant time, long lostBefore) {
+        ByteArrayOutputStream line = new ByteArrayOutputStream(USUAL_BYTES);
+        try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), line)) {
+            json.writeStartObject()
+                    .writeNumberProperty("format", FORMAT)
+                    .writeStringProperty("time", time.toString())
+                    .writeStringProperty("token", token == null ? null : token.name())
+                    .writeStringProperty("address", call.address())
+                    .writeStringProperty("method", call.method())
+                    .writeStringProperty("target", excerpt(call.target(), MAX_TEXT_CHARS));
+            if (status == null) {
+                json.writeNullProperty("status");
+            } else {
+                json.writeNumberProperty("status", status);
+            }
+            if (call.idempotencyKey() != null) {
+                json.writeStringProperty("key", excerpt(call.idempotencyKey(), MAX_TEXT_CHARS));
+            }
+            if (jsonBody != null) {
+                String start = new String(jsonBody, 0, Math.min(jsonBody.length, 2 * maxBodyChars), UTF_8);
+                json.writeStringProperty("body", excerpt(start, maxBodyChars))
+                        .writeNumberProperty("body_bytes", jsonBody.length);
+            }
+            if (lostBefore > 0) {
+                json.writeNumberProperty("lost_before", lostBefore);
+            }
+            json.writeEndObject().writeRaw('\n');
+        }
+        return line.toByteArray();
+    }
+
+    private static String excerpt(String text, int maxChars) {
+        String safe = Secrets.redact(text);
+        return safe.substring(0, Math.min(safe.length(), maxChars));
+    }
+}
