@@ -59,13 +59,13 @@ final class CitedLinks {
     private void replayIfCited(long link, Set<Link> cited, Oracle oracle) {
         String src = plan.account(src(link));
         String dst = plan.account(dst(link));
-        for (Link candidate : cited) {
-            if (candidate.src().equals(src) && candidate.dst().equals(dst)) {
-                sent.add(candidate);
-                if (oracle.add(link)) {
-                    joined.add(candidate);
-                }
-            }
+        // Interfaces spell a missing kind differently, so one link may be cited in two forms.
+        List<Link> forms = cited.stream()
+                .filter(form -> form.src().equals(src) && form.dst().equals(dst))
+                .toList();
+        sent.addAll(forms);
+        if (!forms.isEmpty() && oracle.add(link)) {
+            joined.addAll(forms);
         }
     }
 

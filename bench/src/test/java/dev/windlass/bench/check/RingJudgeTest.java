@@ -49,6 +49,14 @@ class RingJudgeTest {
                 .hasMessageContaining("joined its ends");
     }
 
+    @Test
+    void aLinkMayBeCitedWithANullKindAndAnEmptyOne() {
+        Link link = sent().getFirst();
+
+        assertThat(judgePathOf(link, new Link(link.src(), link.dst(), link.time(), "")))
+                .startsWith("exact");
+    }
+
     private static List<String> neighboursBefore(long timeMs, String account, List<Link> links) {
         return links.stream()
                 .filter(link -> link.time() < timeMs
@@ -69,9 +77,12 @@ class RingJudgeTest {
                 .toList();
     }
 
-    private static String judgePathOf(Link link) {
+    private static String judgePathOf(Link... links) {
         Audit audit = new Audit(PLAN);
-        audit.add(new Claim.Path("test", 0, link.src(), link.dst(), new WindowReader.Path(true, List.of(link), true)));
+        for (Link link : links) {
+            audit.add(new Claim.Path(
+                    "test", 0, link.src(), link.dst(), new WindowReader.Path(true, List.of(link), true)));
+        }
         return audit.judge();
     }
 }
