@@ -34,8 +34,14 @@ final class Budget {
     /** A review reads every node's report, so it is not made for each. */
     private static final long REVIEW_MILLIS = 100;
 
-    /** Input mostly needs less than is set aside for it. So a lack of room is a shortage only once that has stopped running. */
+    /**
+     * Input mostly needs less than is set aside for it, and a pass holds pages until they are spilled. So a lack of room is a shortage
+     * only once no input has run for this long.
+     */
     private static final long SETTLE_MILLIS = 3_000;
+
+    /** A shortage ends only below this share of the limit, so that it does not come and go with a few pages. */
+    private static final double RELIEVED_SHARE = 0.95;
 
     private static final long LOG_MILLIS = 60_000;
 
@@ -53,6 +59,7 @@ final class Budget {
     private final Map<Resource, Room> roomsWithAllUp = new EnumMap<>(Resource.class);
     private final Map<Integer, Allowance> allowances = new HashMap<>();
     private Version reached = Version.EMPTY;
+    private long pendingBytes;
     private @Nullable Room overload;
     private @Nullable Room shortage;
 
@@ -71,12 +78,15 @@ final class Budget {
         return footprints;
     }
 
-    void review(Control control) {
+    /** {@code running} tells whether a pass is under way. */
+    void review(Control control, boolean running) {
         Plan plan = control.plan();
         Version next = new Version(control.published() + 1, control.passes().count());
         if (!next.equals(reached)) {
             reached = next;
-            sinceProgress.restart();
+            if (pendingBytes > 0) {
+                sinceProgress.restart();
+            }
         }
         if (sinceReview.isWithin(REVIEW_MILLIS) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {
             return;
@@ -88,15 +98,14 @@ final class Budget {
         noteFootprints(live.values(), plan);
 
         Layout layout = new Layout(footprints.all(), plan.owners(), Assignment.workersIfAllUp(plan, roster.lineup()));
-        long pendingBytes =
-                live.values().stream().mapToLong(Usage::pendingBytes).sum();
+        pendingBytes = live.values().stream().mapToLong(Usage::pendingBytes).sum();
         forecasts.clear();
         Optional.ofNullable(overload)
                 .map(room -> new Forecast(room, 0))
-                .or(() -> MemoryForecast.of(layout, live, pendingBytes))
+                .or(() -> MemoryForecast.of(layout, live, pendingBytes).map(this::unlessStillShort))
                 .ifPresent(memory -> forecasts.put(Resource.MEMORY, memory));
         boolean allUp = live.size() == roster.lineup().count();
-        Forecast disk = DiskForecast.of(layout, live, allUp, pendingBytes);
+        Forecast disk = unlessStillShort(DiskForecast.of(layout, live, allUp, pendingBytes));
         forecasts.put(Resource.DISK, disk);
         if (allUp) {
             rooms().forEach(room -> roomsWithAllUp.put(room.resource(), room));
@@ -105,13 +114,15 @@ final class Budget {
                 forecasts.values().stream().reduce(Forecast::orTighter).orElseThrow();
         starved.runWhile(
                 live.values().stream().anyMatch(usage -> tightest.inputBytes() < Math.max(1, usage.wantedBytes())));
-        boolean settled =
-                pendingBytes == 0 || (starved.hasReached(SETTLE_MILLIS) && !sinceProgress.isWithin(SETTLE_MILLIS));
-        shortage = starved.isRunning() && settled ? tightest.room() : null;
+        // A pass that takes long will still give memory back, but one that waits for a full disk never ends.
+        boolean mayEase = running && overload == null && tightest.room().resource() == Resource.MEMORY;
+        boolean settled = starved.hasReached(SETTLE_MILLIS) && !sinceProgress.isWithin(SETTLE_MILLIS) && !mayEase;
+        shortage = starved.isRunning() && (settled || shortage != null || overload != null) ? tightest.room() : null;
         long laterBytes = live.values().stream().mapToLong(Usage::laterBytes).sum();
         Forecast nextWindow = overload != null
                 ? tightest
                 : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes)
+                        .map(this::unlessStillShort)
                         .map(disk::orTighter)
                         .orElse(disk);
         shareOut(tightest, nextWindow, reports, plan);
@@ -149,6 +160,13 @@ final class Budget {
     private Room toShow(Room room) {
         Room before = roomsWithAllUp.getOrDefault(room.resource(), room);
         return before.deservesWarning() && before.share() > room.share() && !room.equals(shortage) ? before : room;
+    }
+
+    private Forecast unlessStillShort(Forecast forecast) {
+        Room room = forecast.room();
+        return shortage != null && shortage.resource() == room.resource() && room.share() > RELIEVED_SHARE
+                ? new Forecast(room, 0)
+                : forecast;
     }
 
     private List<Room> rooms() {

@@ -284,7 +284,7 @@ final class Coordinator {
             next = proposals.remove().apply(next);
         }
         next = withClosings(next);
-        budget.review(stored);
+        budget.review(stored, running != null);
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
         }

@@ -10,12 +10,14 @@ import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,42 @@ class BudgetTest {
             assertThat(fullestPool).isBetween(0.7, 1.0);
             restartWithPages(s.cluster.nodes(), PLENTY);
             assertWritesGoOn();
+        });
+    }
+
+    @Test
+    void aShortageIsReportedWithoutAGapWhileWindowsArePublished() {
+        s.futureWindows = 100_000;
+        s.run(() -> {
+            s.submit(s.futureWindows, 1);
+            fillMemory();
+            long published = status().published();
+            s.world.start(() -> LongStream.range(1, 5).forEach(later -> s.clients.publish(published + later)));
+
+            for (int look = 0; look < 100; look++) {
+                assertThat(status().reserves().shortage()).isNotNull();
+                s.world.sleep(50);
+            }
+            assertThat(status().published()).isEqualTo(published + 4);
+        });
+    }
+
+    /** Input counts for much more than this job makes of it, until it has run. */
+    @Test
+    void aPassThatTakesLongIsNoShortage() {
+        s.workload = new Sums(40, 3_000, 2, false);
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            s.submit(0, 8_000);
+            s.world.start(() -> s.submit(1, 8_000));
+            s.close(0);
+            long start = s.world.millis();
+
+            for (ClusterStatus seen = status(); seen.published() == null; seen = status()) {
+                assertThat(seen.reserves().shortage()).isNull();
+                s.world.sleep(100);
+            }
+            assertThat(s.world.millis() - start).isGreaterThan(4_000);
         });
     }
 
