@@ -65,13 +65,18 @@ public class LabelReader implements ComponentsReader {
     }
 
     @Override
-    public final Export export(int part, int parts) {
+    public final Export export(int part, int parts, int maxRowsPerStream) {
+        int roundRows = LabelStream.roundRows(window.partitions(), maxRowsPerStream);
         int count = Math.min(MAX_STREAMS, LabelStream.fitting(window.partitions()));
         return new Export(
                 IntStream.range(0, count)
-                        .mapToObj(stream -> labels(part + stream * parts, count * parts))
+                        .<Iterator<Labels>>mapToObj(stream -> new LabelStream(
+                                climber,
+                                new Part(window, queries.page, part + stream * parts, count * parts),
+                                (_, _, _, _) -> true,
+                                roundRows))
                         .toList(),
-                count * LabelStream.roundRows(window.partitions()));
+                count * roundRows);
     }
 
     /** Labels the rows of a query that gives pages as {@link LabelQueries#page} does. */

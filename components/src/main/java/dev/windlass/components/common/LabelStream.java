@@ -36,14 +36,22 @@ public final class LabelStream implements Iterator<Labels> {
 
     /** The pages' rows start with an id and any address in its component. */
     LabelStream(Climber climber, Iterator<Rows> pages, Filter filter) {
+        this(climber, pages, filter, roundRows(climber.window().partitions()));
+    }
+
+    LabelStream(Climber climber, Iterator<Rows> pages, Filter filter, int roundRows) {
         this.climber = climber;
         this.pages = pages;
         this.filter = filter;
-        this.roundBytes = (long) BYTES_PER_ROW * roundRows(climber.window().partitions());
+        this.roundBytes = (long) BYTES_PER_ROW * roundRows;
     }
 
     static int roundRows(int partitions) {
         return Math.clamp((long) ROWS_PER_PARTITION * partitions, MIN_ROWS, MAX_ROWS);
+    }
+
+    static int roundRows(int partitions, int maxRows) {
+        return Math.clamp(maxRows, MIN_ROWS, roundRows(partitions));
     }
 
     /** Returns how many streams together have no more rows than the largest round. */

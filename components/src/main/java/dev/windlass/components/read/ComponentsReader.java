@@ -21,7 +21,12 @@ public interface ComponentsReader {
     Iterator<Labels> labels(int part, int parts);
 
     /** Returns one of {@code parts} disjoint shares of all accounts, for reading on several threads. */
-    Export export(int part, int parts);
+    default Export export(int part, int parts) {
+        return export(part, parts, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #export(int, int)}, with streams that each work on fewer rows at a time if they usually would on more. */
+    Export export(int part, int parts, int maxRowsPerStream);
 
     /** Streams of pages that make up a share, and about how many rows they work on at a time together. */
     record Export(List<Iterator<Labels>> streams, int rowsAtOnce) {}

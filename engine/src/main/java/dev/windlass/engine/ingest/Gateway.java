@@ -4,9 +4,12 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.wire.Message;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Takes a client's submissions to the owners of their keys. Its methods are for threads that are not fibers. */
@@ -31,8 +34,14 @@ public final class Gateway {
         Submit request = new Submit(partitionOf(submission.key()), submission);
         long[] windows = Part.windowsOf(submission.records(), _ -> true, node.settings());
         long medianTime = medianTimeOf(submission.records());
+        Supplier<Verdict> call =
+                () -> outstanding.during(submission.key(), windows, medianTime, () -> callOwner(request));
+        Optional<CallMemory> caller = CallMemory.current();
+        // A batch that stays in this node needs no frame, and its rows are counted by the intake.
         return node.fibers()
-                .enter(() -> outstanding.during(submission.key(), windows, medianTime, () -> callOwner(request)));
+                .enter(() -> caller.filter(_ -> isOwn(request.partition()))
+                        .map(memory -> memory.without(2 * node.memory().sizeOf(submission.records()), call))
+                        .orElseGet(call));
     }
 
     /** Notes that the batch with this key has been turned away before it was read. It does not block. */
@@ -61,6 +70,11 @@ public final class Gateway {
                     .map(room -> EngineException.unavailable(room.refusal() + ". " + e.getMessage()))
                     .orElse(e);
         }
+    }
+
+    private boolean isOwn(int partition) {
+        Plan plan = node.view().plan();
+        return plan.epoch() > 0 && plan.owners()[partition] == node.id();
     }
 
     /** This node stands in for an owner that it cannot reach. */

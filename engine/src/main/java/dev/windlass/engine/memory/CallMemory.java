@@ -3,6 +3,7 @@ package dev.windlass.engine.memory;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What one client's call holds. Its reservation stays at the most that the call has needed, since its next round of questions
@@ -63,6 +64,17 @@ public final class CallMemory {
                 && !reservation.tryResize(needed)
                 && !fibers.awaitDone(reservation.growWhenFree(needed), timeoutMillis)) {
             throw reservation.refusal(needed);
+        }
+    }
+
+    /** Runs a step during which another reservation counts some of this call's bytes. */
+    public <T> T without(long bytes, Supplier<T> step) {
+        long before = reservation.bytes();
+        reservation.resize(Math.max(0, before - bytes));
+        try {
+            return step.get();
+        } finally {
+            reservation.resize(before);
         }
     }
 

@@ -41,13 +41,17 @@ record Exports(Backend backend) {
         }
         LabelsFormat format = call.parameter("format", LabelsFormat::parse).orElse(LabelsFormat.CSV);
         long window = backend.windowFor(call);
-        ComponentsReader.Export export = backend.reader(window).export(part.orElse(0), parts.orElse(1));
+        long limitBytes = call.room().account().limitBytes(Use.EXPORTS);
+        ComponentsReader.Export export = backend.reader(window)
+                .export(part.orElse(0), parts.orElse(1), (int) (limitBytes / 2 / BYTES_PER_ROW_AT_ONCE));
         long streamBytes = (long) export.rowsAtOnce()
                 * BYTES_PER_ROW_AT_ONCE
                 / export.streams().size();
-        long affordableBytes = call.room().account().limitBytes(Use.EXPORTS) / EXPORTS_SIDE_BY_SIDE;
-        int atOnce =
-                Math.clamp(affordableBytes / streamBytes, 1, export.streams().size());
+
+        int atOnce = Math.clamp(
+                limitBytes / EXPORTS_SIDE_BY_SIDE / streamBytes,
+                1,
+                export.streams().size());
         long writerBytes = format == LabelsFormat.PARQUET ? LabelsParquet.HELD_BYTES : 0;
         try (Engine.Seat _ = begin(backend, call, atOnce * streamBytes + writerBytes)) {
             switch (format) {

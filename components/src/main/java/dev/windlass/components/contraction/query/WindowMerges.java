@@ -31,7 +31,7 @@ final class WindowMerges {
         int from = Keys.addressIndex(request.get(0, 0));
         int to = Math.min(changed.length + accounts.size() - before.size(), from + LabelQueries.PAGE_ROWS);
         Rows answer = new Rows(3, to - from);
-        for (int index = from; index < to; index++) {
+        for (int index = from; index < to && !LabelQueries.isFull(answer); index++) {
             boolean isNew = index >= changed.length;
             int slot = isNew ? before.size() + index - changed.length : changed[index];
             int row = isNew
