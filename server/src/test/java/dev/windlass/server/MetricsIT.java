@@ -68,7 +68,10 @@ class MetricsIT {
                     .containsAll(namesIn(Files.readString(Launch.LAUNCHER.resolveSibling("deploy/alerts.yml"))))
                     .containsAll(served)
                     .filteredOn(name -> !served.contains(name))
-                    .containsOnly("windlass_cluster_overdue_seconds", "windlass_cluster_node_not_up");
+                    .containsOnly(
+                            "windlass_cluster_overdue_seconds",
+                            "windlass_cluster_node_not_up",
+                            "windlass_cluster_node_slow");
         }
     }
 

@@ -14,23 +14,26 @@ final class Health {
     /** Callers without a token must not decide how often the coordinator is asked. */
     static final Duration MAX_AGE = Duration.ofSeconds(1);
 
+    private final BooleanSupplier isSlow;
     private final BooleanSupplier probe;
     private final LongSupplier nanoClock;
     private boolean serves;
     private long probedNanos;
 
     Health(Backend backend) {
-        this(() -> isAtWork(backend), System::nanoTime);
+        this(() -> backend.node().known().isSlow(backend.node().id()), () -> isAtWork(backend), System::nanoTime);
     }
 
-    Health(BooleanSupplier probe, LongSupplier nanoClock) {
+    Health(BooleanSupplier isSlow, BooleanSupplier probe, LongSupplier nanoClock) {
+        this.isSlow = isSlow;
         this.probe = probe;
         this.nanoClock = nanoClock;
         this.probedNanos = nanoClock.getAsLong() - MAX_AGE.toNanos();
     }
 
     void answer(Call call, Reply reply) {
-        if (!serves()) {
+        // A slow node knows the answer, and would take long to ask the coordinator.
+        if (isSlow.getAsBoolean() || !serves()) {
             throw new Problem(503, "This node does not serve now");
         }
         reply.json(Map.of());
@@ -44,11 +47,10 @@ final class Health {
         return serves;
     }
 
-    /** Whether links are taken does not count: a cluster that pushes back on them still answers reads. A slow node knows the answer without asking. */
+    /** Whether links are taken does not count: a cluster that pushes back on them still answers reads. */
     private static boolean isAtWork(Backend backend) {
-        return !backend.node().known().isSlow(backend.node().id())
-                && backend.status().nodes().stream()
-                        .filter(node -> node.id() == backend.node().id())
-                        .anyMatch(node -> node.state() == NodeState.UP || node.state() == NodeState.RETIRING);
+        return backend.status().nodes().stream()
+                .filter(node -> node.id() == backend.node().id())
+                .anyMatch(node -> node.state() == NodeState.UP || node.state() == NodeState.RETIRING);
     }
 }

@@ -26,7 +26,7 @@ class HealthTest extends ServedInMemory {
     void manyCallersShareOneProbe() {
         AtomicInteger probes = new AtomicInteger();
         AtomicLong nanos = new AtomicLong();
-        Health health = new Health(() -> probes.incrementAndGet() == 1, nanos::get);
+        Health health = new Health(() -> false, () -> probes.incrementAndGet() == 1, nanos::get);
 
         assertThat(health.serves()).isTrue();
         nanos.addAndGet(Health.MAX_AGE.toNanos() - 1);
