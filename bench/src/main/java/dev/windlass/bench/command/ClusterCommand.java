@@ -77,7 +77,7 @@ abstract class ClusterCommand implements Callable<Integer> {
         // Bad options are refused before a cluster is started.
         var _ = traffic.batches(0);
         if (urls != null) {
-            executeOn(new Target(urls, List.of(), Login.fromEnvironment()));
+            executeOn(new Target(urls, List.of(), List.of(), Login.fromEnvironment()));
         } else if (clusterDirectory != null) {
             executeOn(Target.read(clusterDirectory));
         } else {

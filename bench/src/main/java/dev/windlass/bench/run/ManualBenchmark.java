@@ -38,10 +38,12 @@ public final class ManualBenchmark {
 
     public void run(List<PeerStarter> peers) throws IOException, InterruptedException {
         run.preload(inFlight);
+        DiskMeter disk = new DiskMeter(run.target());
         for (Plan.Window window : run.plan().measured()) {
             time(window);
             run.witness().examine(window, Witness.NEW, audit);
         }
+        run.reportDisk(disk, measurements);
         List<Series> peerTimes = new ArrayList<>();
         for (PeerStarter starter : peers) {
             try (Peer peer = starter.start()) {

@@ -32,7 +32,9 @@ public record Run(
         }
         List<Plan.Window> windows = plan().preload();
         Sender sender = new Sender(cluster);
+        DiskMeter disk = new DiskMeter(target);
         long startNanos = System.nanoTime();
+        long accounts = 0;
         for (int i = 0; i <= windows.size(); i++) {
             if (i < windows.size()) {
                 Plan.Window window = windows.get(i);
@@ -40,10 +42,11 @@ public record Run(
                 cluster.moveWatermark(plan().endMs(window));
             }
             if (i > 0) {
-                long accounts = cluster.awaitWindow(windows.get(i - 1).number()).accounts();
+                accounts = cluster.awaitWindow(windows.get(i - 1).number()).accounts();
                 progress.printf(Locale.ROOT, "preloaded %,d accounts in %.1f s%n", accounts, secondsSince(startNanos));
             }
         }
+        disk.describe("preload", windows, accounts).ifPresent(out::println);
     }
 
     /** Waits for a window that was due to close at {@code dueNanos}. */
@@ -60,6 +63,15 @@ public record Run(
                 summary.accounts());
         return new Measurement(
                 window.traffic().shape(), summary, lagSeconds, usage, target.residentBytes(), target.mappedBytes());
+    }
+
+    /** Prints what the measured windows have cost the disks. */
+    void reportDisk(DiskMeter disk, List<Measurement> measurements) {
+        disk.describe(
+                        "windows",
+                        plan().measured(),
+                        measurements.getLast().summary().accounts())
+                .ifPresent(out::println);
     }
 
     /** Reads every window again as history, judges all claims, and says what was checked. */

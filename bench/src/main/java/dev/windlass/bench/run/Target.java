@@ -1,6 +1,7 @@
 package dev.windlass.bench.run;
 
 import dev.windlass.client.Login;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -11,8 +12,8 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Where a cluster's nodes answer, and their process ids if they run on this machine. */
-public record Target(List<URI> urls, List<Long> pids, Login login) {
+/** Where a cluster's nodes answer, and their process ids and data directories if they run on this machine. */
+public record Target(List<URI> urls, List<Long> pids, List<Path> dataDirectories, Login login) {
     static final String CLUSTER_FILE = "cluster.json";
 
     /** Reads the folder of {@code windlass cluster}. */
@@ -23,6 +24,9 @@ public record Target(List<URI> urls, List<Long> pids, Login login) {
                         .map(node -> URI.create(node.required("url").asString()))
                         .toList(),
                 nodes.valueStream().map(node -> node.required("pid").asLong()).toList(),
+                nodes.valueStream()
+                        .map(node -> Path.of(node.required("data").asString()))
+                        .toList(),
                 Login.toLocalCluster(directory));
     }
 
@@ -34,12 +38,30 @@ public record Target(List<URI> urls, List<Long> pids, Login login) {
 
     /** Returns the resident memory, other than files, of the nodes that this machine shows, which only Linux does. */
     long residentBytes() {
-        return pids.stream().mapToLong(pid -> statusBytes(pid, "RssAnon:")).sum();
+        return pids.stream()
+                .mapToLong(pid -> 1024 * procValue(pid, "status", "RssAnon:"))
+                .sum();
     }
 
     /** Returns how much of the page cache the same nodes have mapped, which the kernel can take back. */
     long mappedBytes() {
-        return pids.stream().mapToLong(pid -> statusBytes(pid, "RssFile:")).sum();
+        return pids.stream()
+                .mapToLong(pid -> 1024 * procValue(pid, "status", "RssFile:"))
+                .sum();
+    }
+
+    /** Returns how much the same nodes have written that is bound for a disk, even if it is deleted before it gets there. */
+    long writtenBytes() {
+        return pids.stream()
+                .mapToLong(pid -> procValue(pid, "io", "write_bytes:"))
+                .sum();
+    }
+
+    /** Returns the size of one folder in all of their data directories. */
+    long diskBytes(String folder) {
+        return dataDirectories.stream()
+                .mapToLong(directory -> sizeOf(directory.resolve(folder).toFile()))
+                .sum();
     }
 
     /** Returns the processor time that the nodes on this machine have used. */
@@ -54,10 +76,18 @@ public record Target(List<URI> urls, List<Long> pids, Login login) {
         return process.info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
-    private static long statusBytes(long pid, String name) {
-        try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(pid), "status"))) {
+    /** To {@link File} one that has just been deleted is empty, where {@code Files.walk} would throw. */
+    private static long sizeOf(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(Target::sizeOf).sum();
+    }
+
+    private static long procValue(long pid, String file, String name) {
+        try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(pid), file))) {
             return lines.filter(line -> line.startsWith(name))
-                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
                     .sum();
         } catch (IOException noSuchProcess) {
             return 0;

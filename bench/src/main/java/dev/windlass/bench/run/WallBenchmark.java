@@ -47,6 +47,7 @@ public final class WallBenchmark {
             run.out().println(sender.report());
             return;
         }
+        DiskMeter disk = new DiskMeter(run.target());
         try (Tasks tasks = new Tasks(4)) {
             tasks.start(() -> sender.sendOnTime(run.batches(), share, straggle));
             tasks.start(() -> watch(startMs));
@@ -61,6 +62,9 @@ public final class WallBenchmark {
                 });
             }
             tasks.awaitAll();
+        }
+        if (injector == null) {
+            run.reportDisk(disk, measurements);
         }
         report(run.check(audit));
     }
