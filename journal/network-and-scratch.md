@@ -32,3 +32,13 @@ arena, which costs about 75 µs to close.
 
 My first check for a full disk refused every allocation, also of pages that the file already had. A disk filled by scratch
 space would then have stayed unusable after most regions had closed. Only growth is refused now.
+
+## Scratch without mappings
+
+All of that was built when state lived in scratch space. Only spilled messages and the counts of `busiest` still used it, and both copy whole batches in and
+out. A mapping gave them nothing but a way to fail: a disk's error under it is an `InternalError` in whatever code runs, and `busiest` read its bytes unchecked.
+A region is now one unnamed file that is written and read by position, and every batch has a checksum. That removed the slabs and their allocator.
+
+A batch that fails its check is met in three places: in a job's call, where it was blamed on the job or could be swallowed, in the first frame to a peer, and in
+a fiber that sends later frames, where it stopped the node. The mail now reports the failure before it throws, as a spilled page does. The attempt ends on that
+report, and checks for it before every barrier and before its sync. A full disk took the same paths, so it could be swallowed too.

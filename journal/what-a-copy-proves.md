@@ -46,7 +46,9 @@ first ones took 1.1 s and the pauses were still growing.
 
 Mending only the page would be better where there is no standby, but an old value can only be made again by replaying everything before it.
 
-There is no pause between such plans. A disk that damages whatever is written to it would have its partitions leave and be handed back again and again.
+At first there was no pause between such plans. We zeroed one real node's files five times a second, and got 146 plans in 30 s, with every answer right.
+A simulated minute of that made 1,532. A plain back-off would have brought the 10 s stall back, because one mishap is reported in several steps. What tells a
+bad disk from a mishap is damage in a partition that the node was given *after* its last damage. Only that earns a pause, and a time without partitions.
 
 ## Which passes a commit holds
 

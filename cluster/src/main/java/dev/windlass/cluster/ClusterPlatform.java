@@ -2,8 +2,8 @@ package dev.windlass.cluster;
 
 import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.cluster.disk.DirectorySize;
+import dev.windlass.cluster.disk.FileScratch;
 import dev.windlass.cluster.disk.LocalDisk;
-import dev.windlass.cluster.disk.MappedScratch;
 import dev.windlass.cluster.ledgers.BookKeeperLedgers;
 import dev.windlass.cluster.ledgers.DiskSpace;
 import dev.windlass.cluster.ledgers.NodeRegister;
@@ -51,11 +51,11 @@ public final class ClusterPlatform implements AutoCloseable {
                 known.noteServed();
             }
             Path copies = config.dataDir().resolve("copies");
-            MappedScratch scratch = new MappedScratch(config.dataDir().resolve("scratch"));
+            FileScratch scratch = new FileScratch(config.dataDir().resolve("scratch"));
             PagePool pages = new PagePool(
                     PagePool.DEFAULT_PAGE_BYTES,
                     pageBytes,
-                    new OverflowAllocator(HugePages.orPlain(), pageBytes, scratch));
+                    new OverflowAllocator(HugePages.orPlain(), pageBytes, scratch.mappedMemory()));
             touchAhead(pages, LocalDisk.imageBytesUnder(copies) / 2);
 
             ZooKeeperMetadata metadata = own(new ZooKeeperMetadata(config));
@@ -75,7 +75,8 @@ public final class ClusterPlatform implements AutoCloseable {
                     cluster.toString(),
                     config.self().host(),
                     DiskSpace.of(config.dataDir())::spareBytes,
-                    own(DirectorySize.watch(BookKeeperLedgers.directoryOf(config))));
+                    own(DirectorySize.watch(BookKeeperLedgers.directoryOf(config))),
+                    own(DirectorySize.watch(copies)));
             this.platform = new Platform(
                     cluster, scheduler, network, ledgers, metadata, scratch, pages, memory, disk, known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {

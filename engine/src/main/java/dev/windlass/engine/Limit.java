@@ -29,6 +29,24 @@ public enum Limit {
     MERGE_SLICE_BYTES(1 << 20, 64),
     /** Up to this size, sending a frame of messages twice now and then costs less than acknowledging every one. */
     UNACKNOWLEDGED_FRAME_BYTES(64 << 10, 32),
+    /** A thread posts its messages once it has this much for each partition, so that they are combined within the processor's cache. */
+    PARCEL_BYTES(32 << 10, 32),
+
+    /** A message from this size on is encoded on a compute thread, so that heartbeats do not wait for it. */
+    LARGE_MESSAGE_BYTES(4 << 20, 512),
+
+    /** The rows that are read at once for a page of a backup. */
+    BACKUP_READ_ROWS(2_048, 2),
+
+    /** The commits in one page of the windows' history. */
+    HISTORY_PAGE_COMMITS(64, 2),
+
+    /** How many journals all nodes together take over at once. Five voters of one core serve these without delaying the coordinator. */
+    JOURNALS_OPENED_AT_ONCE(256, 2),
+
+    /** The windows that one batch holds at most, and that a node tells the coordinator of at once. */
+    BATCH_WINDOWS(256, 4),
+
     /** Windows share one round of syncing and one commit until they have this many records. */
     BATCH_RECORDS(100_000, 16);
 

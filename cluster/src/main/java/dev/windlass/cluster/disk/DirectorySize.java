@@ -20,6 +20,7 @@ public final class DirectorySize implements LongSupplier, AutoCloseable {
 
     private DirectorySize(Path directory) {
         this.directory = directory.toFile();
+        this.bytes = sizeOf(this.directory);
     }
 
     public static DirectorySize watch(Path directory) {

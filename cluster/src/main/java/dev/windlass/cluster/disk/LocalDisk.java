@@ -20,6 +20,7 @@ public final class LocalDisk implements Disk {
     private final long device;
     private final LongSupplier spareBytes;
     private final LongSupplier ledgerBytes;
+    private final LongSupplier copyBytes;
     private final DiskProbe probe;
     private final Set<Integer> partitionsAtStart = new TreeSet<>();
 
@@ -29,10 +30,17 @@ public final class LocalDisk implements Disk {
      * @param host tells this machine from the other nodes'
      * @param spareBytes what can be written before the ledgers count the disk as full
      */
-    public LocalDisk(Path root, String cluster, String host, LongSupplier spareBytes, LongSupplier ledgerBytes)
+    public LocalDisk(
+            Path root,
+            String cluster,
+            String host,
+            LongSupplier spareBytes,
+            LongSupplier ledgerBytes,
+            LongSupplier copyBytes)
             throws IOException {
         this.spareBytes = spareBytes;
         this.ledgerBytes = ledgerBytes;
+        this.copyBytes = copyBytes;
         this.directory = root.resolve(cluster);
         Files.createDirectories(directory);
         for (Path other : DurableFiles.list(root)) {
@@ -80,7 +88,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public Space space() {
-        return new Space(device, spareBytes.getAsLong(), ledgerBytes.getAsLong());
+        return new Space(device, spareBytes.getAsLong(), ledgerBytes.getAsLong(), copyBytes.getAsLong());
     }
 
     @Override

@@ -54,7 +54,7 @@ class LocalDiskTest {
     }
 
     private LocalDisk open(String cluster) throws IOException {
-        return new LocalDisk(root, cluster, "host", () -> spareBytes, () -> 0);
+        return new LocalDisk(root, cluster, "host", () -> spareBytes, () -> 0, () -> 0);
     }
 
     private static void write(Folder folder) {

@@ -6,6 +6,7 @@ import dev.windlass.api.PartitionView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
@@ -25,8 +26,6 @@ public final class Pager {
     /** The partition's loop waits while a page is read, which with segments of 16 MiB takes a few milliseconds. */
     private static final int PAGES_PER_SEGMENT = 8;
 
-    private static final int ROWS_AT_ONCE = 2_048;
-
     /** The rows from {@code first} up to {@code end} of something, and where in a page they go. */
     private record Section(
             int width, int first, int end, BiFunction<Integer, Integer, Rows> read, Consumer<Rows> keep) {}
@@ -34,11 +33,13 @@ public final class Pager {
     private final PartitionView state;
     private final List<Supplier<Section>> sections = new ArrayList<>();
     private final int sectionsBefore;
+    private final int rowsAtOnce;
     private final List<WindowChanges.TableChanges> tables = new ArrayList<>();
     private final List<WindowChanges.ArchiveChanges> archives = new ArrayList<>();
     private long freeBytes;
 
-    private Pager(JobPlan job, PartitionView state, long pageBytes) {
+    private Pager(JobPlan job, PartitionView state, long pageBytes, int rowsAtOnce) {
+        this.rowsAtOnce = rowsAtOnce;
         this.state = state;
         this.freeBytes = pageBytes;
         List<TableSpec> tableSpecs = job.declared(TableSpec.class).stream()
@@ -63,7 +64,9 @@ public final class Pager {
     /** For compute threads. */
     public static Page read(NodeContext node, CarriedState state, long window, long position) {
         long pageBytes = Math.ceilDiv(node.tuning().segmentBytes(), PAGES_PER_SEGMENT);
-        return state.read(window, view -> new Pager(node.catalog().job(), view, pageBytes).page(window, position));
+        int rowsAtOnce = node.tuning().limit(Limit.BACKUP_READ_ROWS);
+        return state.read(
+                window, view -> new Pager(node.catalog().job(), view, pageBytes, rowsAtOnce).page(window, position));
     }
 
     private Page page(long window, long position) {
@@ -98,7 +101,7 @@ public final class Pager {
         BooleanSupplier hasRoom = () -> kept.isEmpty() || kept.encodedBytes() < freeBytes;
         while (kept.size() < left && hasRoom.getAsBoolean()) {
             int from = section.first() + offset + kept.size();
-            Rows rows = section.read().apply(from, from + Math.min(left - kept.size(), ROWS_AT_ONCE));
+            Rows rows = section.read().apply(from, from + Math.min(left - kept.size(), rowsAtOnce));
             for (int row = 0; row < rows.size() && hasRoom.getAsBoolean(); row++) {
                 kept.addCopy(rows, row);
             }

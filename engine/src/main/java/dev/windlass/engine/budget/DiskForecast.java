@@ -59,7 +59,7 @@ public final class DiskForecast {
             long usedBytes = ledgerBytes + spilled.getOrDefault(node, 0L);
             long freeBytes =
                     usage.disk().freeBytes() / sharers.getOrDefault(usage.disk().device(), 1);
-            long limitBytes = (long) ((usedBytes + usage.cacheBytes() + freeBytes) * LIMIT_SHARE);
+            long limitBytes = (long) ((ledgerBytes + usage.disk().copyBytes() + freeBytes) * LIMIT_SHARE);
             long neededBytes = usedBytes + spillToCome.getOrDefault(node, 0L) + checkpointBytes;
             disks.add(new NodeDisk(node, ledgerBytes, neededBytes, Math.max(0, limitBytes - neededBytes)));
         });

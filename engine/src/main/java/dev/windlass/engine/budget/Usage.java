@@ -8,7 +8,6 @@ import java.util.List;
  *
  * @param pageCapacityBytes what it can spend on state
  * @param owned its own partitions, as far as they are restored. Standbys give way, and so are no need.
- * @param cacheBytes the files that it would delete to make room
  * @param admittedBytes all the input that this process has ever let in
  * @param pendingBytes the input that it has let in, and that has not become state yet
  * @param wantedBytes the size of a batch that it has lately turned away for lack of allowance, or 0
@@ -18,7 +17,6 @@ public record Usage(
         long pageCapacityBytes,
         List<Footprint> owned,
         Disk.Space disk,
-        long cacheBytes,
         long admittedBytes,
         long pendingBytes,
         long wantedBytes,

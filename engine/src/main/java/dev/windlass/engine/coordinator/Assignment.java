@@ -208,7 +208,7 @@ final class Assignment {
         return moves;
     }
 
-    /** A partition goes to a standby that has caught up. Without one, its owner starts anew, from the journal. */
+    /** A partition goes to a standby that has caught up. Without one it is replayed: by its owner, unless that is to own nothing. */
     private List<Handover> placeDamaged() {
         List<Handover> moves = new ArrayList<>();
         for (int partition : damaged) {
@@ -217,8 +217,11 @@ final class Assignment {
                     .filter(share -> share.node() != owner && copies.has(share.node(), partition, Copy.Warmth.ON_DISK))
                     .filter(share -> hasRoom(share, partition))
                     .min(warmestFirst(partition));
-            standby.ifPresent(share -> share.received().add(partition));
-            moves.add(new Handover(partition, standby.map(Share::node).orElse(owner)));
+            Optional<Share> to = standby.or(() -> shares.values().stream()
+                    .filter(share -> leaving.containsKey(owner) && hasRoom(share, partition))
+                    .min(BY_SIZE));
+            to.ifPresent(share -> share.received().add(partition));
+            moves.add(new Handover(partition, to.map(Share::node).orElse(owner)));
         }
         return moves;
     }

@@ -63,6 +63,13 @@ final class Blame {
                 .collect(Collectors.toSet());
         Set<Integer> excused =
                 loading.review(eachOf(live, (node, report) -> Loading.partitionsOf(node, report, plan)), sizes);
+        excused.addAll(loading.reviewOwners(
+                plan.ownerMembers().stream()
+                        .filter(roster::isLive)
+                        .map(Plan.Member::node)
+                        .toList(),
+                node -> roster.live(node).orElseThrow().epoch() == plan.epoch()
+                        && roster.live(node).orElseThrow().loop().ready()));
         Map<Lack, Set<Integer>> blamed = new EnumMap<>(Lack.class);
         for (Lack lack : Lack.values()) {
             blamed.put(

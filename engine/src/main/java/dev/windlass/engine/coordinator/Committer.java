@@ -23,6 +23,7 @@ final class Committer {
 
     private final Catalog catalog;
     private final Roster roster;
+    private final int maxBatchWindows;
     private final long batchRecords;
     private final EarlyPasses early;
     private long batches;
@@ -32,6 +33,7 @@ final class Committer {
     private int batchWindows = 1;
 
     Committer(NodeContext node, Roster roster) {
+        this.maxBatchWindows = node.tuning().limit(Limit.BATCH_WINDOWS);
         this.catalog = node.catalog();
         this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
         this.early = new EarlyPasses(node);
@@ -89,10 +91,12 @@ final class Committer {
                 .mapToLong(report -> report.input().listedBelow())
                 .min()
                 .orElseThrow();
-        List<WindowCount> waiting = WindowCount.merge(reports.stream()
-                .flatMap(report -> report.input().waiting().stream())
-                .filter(window -> window.window() > control.published() && window.window() < knownBelow)
-                .toList());
+        List<WindowCount> waiting = WindowCount.merge(
+                reports.stream()
+                        .flatMap(report -> report.input().waiting().stream())
+                        .filter(window -> window.window() > control.published() && window.window() < knownBelow)
+                        .toList(),
+                maxBatchWindows);
         boolean ready =
                 mayStart && reports.stream().allMatch(report -> report.loop().ready());
         Passes passes = control.passes();
@@ -103,7 +107,7 @@ final class Committer {
             return commitEmptyBelow(control, knownBelow, clusterTime);
         }
         if (passes.count() > 0 && passes.records() == waiting.getFirst().records()) {
-            batchWindows = Math.min(Batch.MAX_WINDOWS, batchWindows * BATCH_GROWTH);
+            batchWindows = Math.min(maxBatchWindows, batchWindows * BATCH_GROWTH);
             return commitPasses(control, clusterTime);
         }
         if (ready) {

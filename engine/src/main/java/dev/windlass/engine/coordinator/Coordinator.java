@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
@@ -111,7 +112,8 @@ final class Coordinator {
         this.tenure = new Tenure(roster);
         this.committer = new Committer(node, roster);
         this.budget = new Budget(node, roster);
-        this.placement = new Placement(node, roster, quarantine, budget);
+        Damage damage = new Damage(fibers::now, roster);
+        this.placement = new Placement(node, roster, quarantine, damage, budget);
         this.herald = new Herald(
                 node,
                 roster,
@@ -122,8 +124,9 @@ final class Coordinator {
                 () -> Optional.ofNullable(committer.batch()),
                 () -> wroteAt);
         this.blame = new Blame(roster, quarantine, new Loading(fibers::now));
-        this.planner = new Planner(node, roster, new Membership(roster, blame, placement), placement, budget);
-        this.pages = new HistoryPages(fibers, node.platform().metadata());
+        this.planner = new Planner(node, roster, new Membership(roster, blame, placement), placement, budget, damage);
+        this.pages = new HistoryPages(
+                fibers, node.platform().metadata(), node.tuning().limit(Limit.HISTORY_PAGE_COMMITS));
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
     }
@@ -349,7 +352,17 @@ final class Coordinator {
     private boolean isLull(Control control) {
         boolean idle = committer.batch() == null
                 && control.published() + 1 == control.watermark().firstOpen();
-        return idle && (fibers.now() - committedAt < RENEW_MILLIS || millisUntilDue() > LULL_MILLIS);
+        return idle && (fibers.now() - committedAt < RENEW_MILLIS || millisUntilDue() > LULL_MILLIS || isHeld(control));
+    }
+
+    /** Tells whether the next window would be due but for a hold. It then waits for a client, for however long that takes. */
+    private boolean isHeld(Control control) {
+        long firstOpen = control.watermark().firstOpen();
+        return control.holds().firstHeld() <= firstOpen
+                && node.settings()
+                                .windowOf(
+                                        clusterTime() - node.settings().grace().toMillis())
+                        > firstOpen;
     }
 
     private void noteWritten(Control before, Control after) {
@@ -360,7 +373,7 @@ final class Coordinator {
             committedAt = fibers.now();
             planner.noteCommitted();
         }
-        if (HistoryPages.hasFullPage(after.history())) {
+        if (pages.hasFullPage(after.history())) {
             write(withTidyHistory(after));
         }
         hasNews = true;

@@ -11,23 +11,24 @@ import java.util.function.Predicate;
 
 /** Moves old commits out of the control record into pages that never change, and finds them there. */
 final class HistoryPages {
-    private static final int PAGE_COMMITS = 64;
     private static final int CACHED_PAGES = 512;
     private static final StoredFormat<Page> FORMAT = new StoredFormat<>("window history", Page.class, "HistoryPage");
 
     private final Fibers fibers;
     private final Metadata metadata;
+    private final int pageCommits;
     private final LinkedHashMap<Long, List<Commit>> cache = new LinkedHashMap<>(16, 0.75f, true);
 
     private record Page(List<Commit> commits) {}
 
-    HistoryPages(Fibers fibers, Metadata metadata) {
+    HistoryPages(Fibers fibers, Metadata metadata, int pageCommits) {
+        this.pageCommits = pageCommits;
         this.fibers = fibers;
         this.metadata = metadata;
     }
 
-    static boolean hasFullPage(History history) {
-        return history.recent().size() > PAGE_COMMITS;
+    boolean hasFullPage(History history) {
+        return history.recent().size() > pageCommits;
     }
 
     /**
@@ -37,11 +38,11 @@ final class HistoryPages {
     History tidy(History stored, long oldestKeptWindow) {
         long nextPage = stored.nextPage();
         List<Commit> recent = stored.recent();
-        while (recent.size() > PAGE_COMMITS) {
-            List<Commit> page = List.copyOf(recent.subList(0, PAGE_COMMITS));
+        while (recent.size() > pageCommits) {
+            List<Commit> page = List.copyOf(recent.subList(0, pageCommits));
             fibers.await(metadata.compareAndSet(key(nextPage), Metadata.ABSENT, FORMAT.encode(new Page(page))));
             remember(nextPage++, page);
-            recent = recent.subList(PAGE_COMMITS, recent.size());
+            recent = recent.subList(pageCommits, recent.size());
         }
         long firstPage = stored.firstPage();
         while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < oldestKeptWindow) {

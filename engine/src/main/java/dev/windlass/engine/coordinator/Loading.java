@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.budget.Footprint;
+import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Plan;
@@ -11,11 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Tells which nodes are loading partitions, as owners or as standbys. That may take all of a machine's disk and processor,
  * and another node would have to start it again. So such a node is excused for as long as a slow replay of that much would take.
+ * When most owners restore together, as after a start of all nodes, the last are also excused until they are far slower than the rest.
  */
 final class Loading {
     private static final long SLOW_REPLAY_BYTES_PER_MILLI = 5_000;
@@ -23,10 +27,17 @@ final class Loading {
     private final LongSupplier millis;
     private final Map<Integer, Work> work = new HashMap<>();
 
+    /** Runs while any owner is not ready. */
+    private final Timeout restoring;
+
+    /** How much of that time each owner has taken that is ready by now. */
+    private final Map<Integer, Long> readyAfterMillis = new HashMap<>();
+
     private record Work(Set<Integer> partitions, Timeout unchanged) {}
 
     Loading(LongSupplier millis) {
         this.millis = millis;
+        this.restoring = new Timeout(millis);
     }
 
     /**
@@ -52,6 +63,21 @@ final class Loading {
             }
         });
         return excused;
+    }
+
+    /** Takes in which of the owners that answer are ready in this round, and returns those of the others that are excused. */
+    Set<Integer> reviewOwners(List<Integer> owners, Predicate<Integer> isReady) {
+        Set<Integer> unready = owners.stream().filter(isReady.negate()).collect(Collectors.toSet());
+        restoring.runWhile(!unready.isEmpty());
+        if (unready.isEmpty()) {
+            readyAfterMillis.clear();
+            return unready;
+        }
+        owners.stream().filter(isReady).forEach(node -> readyAfterMillis.putIfAbsent(node, restoring.elapsed()));
+        long usualMillis = Outliers.lowerMedian(owners.stream()
+                .map(node -> readyAfterMillis.getOrDefault(node, restoring.elapsed()))
+                .toList());
+        return Outliers.isFarSlower((double) restoring.elapsed(), (double) usualMillis) ? Set.of() : unready;
     }
 
     /** Returns the partitions that a node is loading. */

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.health.Lack;
@@ -9,11 +10,14 @@ import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.replica.CacheRoom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,7 @@ final class Placement {
     private final NodeContext node;
     private final Roster roster;
     private final Quarantine quarantine;
+    private final Damage damage;
     private final Budget budget;
     private final Standbys standbys;
     private final Timeout sinceReview;
@@ -38,10 +43,12 @@ final class Placement {
     private final Timeout someReady;
     private @Nullable Map<Integer, Duties> duties;
     private @Nullable Plan reviewed;
+    private Set<Integer> opening = Set.of();
     private boolean allReady;
     private int unprotected;
 
-    Placement(NodeContext node, Roster roster, Quarantine quarantine, Budget budget) {
+    Placement(NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget) {
+        this.damage = damage;
         this.quarantine = quarantine;
         this.budget = budget;
         this.node = node;
@@ -56,7 +63,9 @@ final class Placement {
     Assignment assignment(Plan plan, List<Plan.Member> members) {
         Set<Integer> leaving = new HashSet<>(roster.lineup().retiring());
         roster.nodes()
-                .filter(other -> roster.live(other).filter(Report::leaving).isPresent() || quarantine.isSlow(other))
+                .filter(other -> roster.live(other).filter(Report::leaving).isPresent()
+                        || quarantine.isSlow(other)
+                        || damage.keepsOut(other))
                 .forEach(leaving::add);
         return new Assignment(plan, members, leaving, Copies.reportedTo(roster), budget.loads());
     }
@@ -104,8 +113,11 @@ final class Placement {
         boolean nobodyReturns =
                 plan.members().size() == roster.lineup().count() || sinceLoss.hasReached(WAIT_FOR_RETURN_MILLIS);
         Copies copies = assignment.copies();
-        standbys.choose(
-                plan, wanted ? candidates(plan, copies) : List.of(), copies, nobodyReturns && handovers.isEmpty());
+        standbys.keep(plan, wanted ? candidates(plan, copies) : List.of(), copies);
+        if (nobodyReturns) {
+            standbys.create(plan, handovers, copies, roomForStandbys());
+        }
+        opening = nextToOpen(plan);
         duties = standbys.duties(plan, handovers, copies, wanted);
         unprotected = wanted && assignment.workers().size() > 1 ? standbys.unprotected(copies) : 0;
     }
@@ -114,7 +126,7 @@ final class Placement {
     Optional<Duties> dutiesOf(int target, Plan plan) {
         return Optional.ofNullable(duties)
                 .filter(_ -> isReviewed(plan))
-                .map(all -> all.getOrDefault(target, Duties.NONE));
+                .map(all -> all.getOrDefault(target, Duties.NONE).withTurnToOpen(opening.contains(target)));
     }
 
     /** Returns how many partitions a failure would have to restore from their journals. */
@@ -132,7 +144,31 @@ final class Placement {
 
     /** A node that only restarts stays a standby, since it will be back with its copies. */
     private List<Integer> candidates(Plan plan, Copies copies) {
-        return new Assignment(plan, plan.members(), roster.lineup().retiring(), copies, Loads.UNKNOWN).workers();
+        Set<Integer> unwanted = new HashSet<>(roster.lineup().retiring());
+        roster.nodes().filter(damage::keepsOut).forEach(unwanted::add);
+        return new Assignment(plan, plan.members(), unwanted, copies, Loads.UNKNOWN).workers();
+    }
+
+    /** Asks for twice the room that a node itself does, so that a standby never moves to a node that has none either. */
+    private IntPredicate roomForStandbys() {
+        long bytes = budget.footprints().all().stream()
+                .mapToLong(size -> size.pageBytes() + size.spilledBytes())
+                .max()
+                .orElse(0);
+        return other -> roster.live(other)
+                .filter(report -> CacheRoom.takesStandby(report.usage().disk(), 2 * bytes))
+                .isPresent();
+    }
+
+    /** Returns the first owners that have journals to open, as many as may do so at once. */
+    private Set<Integer> nextToOpen(Plan plan) {
+        return plan.ownerMembers().stream()
+                .filter(member -> roster.current(member, plan)
+                        .filter(report -> report.input().accepting())
+                        .isEmpty())
+                .limit(node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE))
+                .map(Plan.Member::node)
+                .collect(Collectors.toSet());
     }
 
     private boolean isReviewed(Plan plan) {

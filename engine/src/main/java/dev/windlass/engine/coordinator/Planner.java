@@ -6,7 +6,6 @@ import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,20 +30,24 @@ final class Planner {
     private final Membership membership;
     private final Placement placement;
     private final Budget budget;
+    private final Damage damage;
     private final Backoff retries;
+    private final Backoff mendings;
     private boolean hasPlanned;
     private boolean cancelled;
     private long cancelledEpoch;
     private Report.@Nullable Failure failure;
     private boolean awaitsRetry;
 
-    Planner(NodeContext node, Roster roster, Membership membership, Placement placement, Budget budget) {
+    Planner(NodeContext node, Roster roster, Membership membership, Placement placement, Budget budget, Damage damage) {
+        this.damage = damage;
         this.budget = budget;
         this.placement = placement;
         this.node = node;
         this.roster = roster;
         this.membership = membership;
         this.retries = new Backoff(node.fibers()::now, FIRST_RETRY_MILLIS, MAX_RETRY_MILLIS, Backoff.NEVER_FORGETS);
+        this.mendings = new Backoff(node.fibers()::now, FIRST_RETRY_MILLIS, MAX_RETRY_MILLIS, MAX_RETRY_MILLIS);
     }
 
     /** Tells whether this coordinator has made the stored plan, or has taken it over. */
@@ -99,7 +102,7 @@ final class Planner {
         }
         // Without room on the disks, another attempt would fail like the last.
         boolean retry = awaitsRetry && !retries.isWaiting() && (cancelled || budget.canWriteLedgers());
-        boolean renew = !hasPlanned || retry || !damagedUnder(plan).isEmpty() || placement.isTimeToHandOver(plan, lull);
+        boolean renew = !hasPlanned || retry || isTimeToMend(plan) || placement.isTimeToHandOver(plan, lull);
         Predicate<List<Plan.Member>> isDue = members -> renew || !members.equals(plan.members());
         budget.setOverload(null);
         if (chosen.filter(isDue).isEmpty()) {
@@ -141,20 +144,17 @@ final class Planner {
         }
         Control kept = mayGoOn(control.passes(), members) ? control : control.afresh();
         Assignment assignment = placement.assignment(control.plan(), members);
-        assignment.noteDamaged(damagedUnder(control.plan()));
+        assignment.noteDamaged(damage.partitionsUnder(control.plan()));
         Plan next = assignment.next(members.size() >= node.tuning().gridFromNodes(), kept.base(), kept.cut());
         Optional<Room> overload = assignment.overload();
         budget.setOverload(overload.orElse(null));
         return overload.isEmpty() ? Optional.of(next) : Optional.empty();
     }
 
-    /** Damage is no failure of the attempt. So its passes are kept, and no pause comes before the plan that mends it. */
-    private List<Integer> damagedUnder(Plan plan) {
-        return plan.members().stream()
-                .flatMap(member -> roster.current(member, plan).stream())
-                .flatMapToInt(report -> Arrays.stream(report.loop().damaged()))
-                .boxed()
-                .toList();
+    /** Damage is no failure of the attempt. So its passes are kept, and a pause comes before the plan only if it keeps recurring. */
+    private boolean isTimeToMend(Plan plan) {
+        damage.review(plan);
+        return !damage.partitionsUnder(plan).isEmpty() && !(damage.hasRecurredUnder(plan) && mendings.isWaiting());
     }
 
     /** A job that failed may have been mended since, and must not go on from the old code's work. */
@@ -171,6 +171,9 @@ final class Planner {
         if (isNew) {
             hasPlanned = true;
             awaitsRetry = false;
+            if (damage.hasRecurredUnder(before.plan())) {
+                mendings.fail();
+            }
         }
         membership.noteReplanned(before.plan(), after.plan());
         LOG.info(

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +29,7 @@ final class Standbys {
     private static final int NONE = -1;
 
     private final int[] standbyOf;
+    private List<Integer> workers = List.of();
     private long balancedEpoch;
 
     Standbys(int partitions) {
@@ -34,27 +37,44 @@ final class Standbys {
         Arrays.fill(standbyOf, NONE);
     }
 
-    /**
-     * Gives partitions the standbys that they lack, and moves one if that spreads them better.
-     *
-     * @param workers the nodes that may be standbys
-     * @param mayCreate whether new copies may be made, which is a waste while a node that has them is about to return
-     */
-    void choose(Plan plan, List<Integer> workers, Copies copies, boolean mayCreate) {
-        Set<Integer> able = new HashSet<>(workers);
+    /** Replaces the standbys that are gone by nodes that have a copy already. {@code able} nodes may be standbys. */
+    void keep(Plan plan, List<Integer> able, Copies copies) {
+        workers = able;
+        Set<Integer> lookup = new HashSet<>(able);
         for (int partition = 0; partition < standbyOf.length; partition++) {
-            if (!able.contains(standbyOf[partition]) || standbyOf[partition] == plan.owners()[partition]) {
-                standbyOf[partition] = warmestHolder(partition, plan, able, copies);
+            if (!lookup.contains(standbyOf[partition]) || standbyOf[partition] == plan.owners()[partition]) {
+                standbyOf[partition] = warmestHolder(partition, plan, lookup, copies);
                 balancedEpoch = 0;
             }
         }
-        if (!mayCreate || workers.size() < 2 || balancedEpoch == plan.epoch()) {
+    }
+
+    /**
+     * Has new copies made for the partitions that {@link #keep} has left without a standby, or whose standby has no room. If there are
+     * none, it moves one standby if that spreads them better. That is a waste while a node that has copies is about to return.
+     *
+     * @param handovers those under way. Their partitions are getting a second copy already, and their takers are busy.
+     * @param hasRoom tells whether a node's disk has room for a further copy
+     */
+    void create(Plan plan, List<Assignment.Handover> handovers, Copies copies, IntPredicate hasRoom) {
+        Set<Integer> moving =
+                handovers.stream().map(Assignment.Handover::partition).collect(Collectors.toSet());
+        List<Integer> needy = IntStream.range(0, standbyOf.length)
+                .filter(partition -> standbyOf[partition] == NONE
+                        ? !moving.contains(partition)
+                        : copies.warmth(standbyOf[partition], partition) == Copy.Warmth.NO_ROOM)
+                .boxed()
+                .toList();
+        if (workers.size() < 2 || (needy.isEmpty() && (balancedEpoch == plan.epoch() || !handovers.isEmpty()))) {
             return;
         }
-        Spread spread = new Spread(plan, workers);
-        for (int partition = 0; partition < standbyOf.length; partition++) {
-            if (standbyOf[partition] == NONE) {
-                spread.place(partition, spread.bestFor(partition));
+        Set<Integer> roomy = workers.stream().filter(hasRoom::test).collect(Collectors.toSet());
+        Set<Integer> takers = handovers.stream().map(Assignment.Handover::to).collect(Collectors.toSet());
+        Spread spread = new Spread(plan, roomy, takers);
+        for (int partition : needy) {
+            int best = spread.bestFor(partition);
+            if (standbyOf[partition] == NONE || roomy.contains(best)) {
+                spread.place(partition, best);
             }
         }
         if (IntStream.range(0, standbyOf.length).allMatch(partition -> isCaughtUp(partition, copies))) {
@@ -115,7 +135,7 @@ final class Standbys {
         final List<Integer> delete = new ArrayList<>();
 
         Duties finish() {
-            return new Duties(toArray(follow), toArray(load), toArray(delete));
+            return new Duties(toArray(follow), toArray(load), toArray(delete), false);
         }
 
         private static int[] toArray(List<Integer> partitions) {
@@ -126,14 +146,16 @@ final class Standbys {
     /** How many standbys each node is, in all and for each owner. */
     private final class Spread {
         private final int[] owners;
-        private final List<Integer> workers;
+        private final Set<Integer> roomy;
+        private final Set<Integer> busy;
         private final int[] total;
         private final int[][] byOwner;
 
-        Spread(Plan plan, List<Integer> workers) {
+        Spread(Plan plan, Set<Integer> roomy, Set<Integer> busy) {
             int nodes = plan.members().getLast().node() + 1;
             this.owners = plan.owners();
-            this.workers = workers;
+            this.roomy = roomy;
+            this.busy = busy;
             this.total = new int[nodes];
             this.byOwner = new int[nodes][nodes];
             IntStream.range(0, standbyOf.length).forEach(partition -> count(partition, 1));
@@ -145,6 +167,8 @@ final class Standbys {
             return Collections.min(
                     workers,
                     Comparator.<Integer, Boolean>comparing(node -> node == owner)
+                            .thenComparing(node -> !roomy.contains(node))
+                            .thenComparing(busy::contains)
                             .thenComparingInt(node -> byOwner[owner][node])
                             .thenComparingInt(node -> total[node])
                             .thenComparingInt(node -> Math.floorMod(node - owner, total.length)));
@@ -154,7 +178,7 @@ final class Standbys {
             int present = standbyOf[partition];
             int best = bestFor(partition);
             int lead = byOwner[owners[partition]][present] - byOwner[owners[partition]][best];
-            return lead > 1 || (lead == 1 && total[present] - total[best] > 1);
+            return roomy.contains(best) && (lead > 1 || (lead == 1 && total[present] - total[best] > 1));
         }
 
         void place(int partition, int node) {

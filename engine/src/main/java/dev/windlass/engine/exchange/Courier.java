@@ -5,6 +5,7 @@ import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.IntFunction;
@@ -51,7 +52,12 @@ final class Courier {
             Frame frame = first;
             deliver(target, frame);
             while (!frame.isLast()) {
-                frame = frameByIndex.apply(frame.index() + 1);
+                try {
+                    frame = frameByIndex.apply(frame.index() + 1);
+                } catch (UncheckedIOException _) {
+                    // The mail has reported its scratch space, which ends the attempt.
+                    return;
+                }
                 deliver(target, frame);
             }
         });

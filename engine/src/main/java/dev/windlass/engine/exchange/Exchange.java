@@ -7,6 +7,7 @@ import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.state.CarriedState;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class Exchange implements AutoCloseable {
     private final long bufferBytes;
     private final Signal arrived;
     private final NavigableMap<Barrier, Round> rounds = new TreeMap<>();
+    private final CompletableFuture<UncheckedIOException> scratchFailure = new CompletableFuture<>();
     private Barrier passed = new Barrier(CarriedState.NO_WINDOW, 0, 0);
     private @Nullable Wait wait;
 
@@ -81,6 +84,7 @@ public final class Exchange implements AutoCloseable {
 
     /** Delivers a superstep's mail, waits until every member has done the same, and returns the sum of all tallies. */
     public Tally pass(Barrier barrier, Tally own, BinaryOperator<Tally> sum) {
+        requireWholeMail();
         Round round = round(barrier);
         Tally total = own;
         for (Hop hop : hops) {
@@ -93,6 +97,18 @@ public final class Exchange implements AutoCloseable {
         earlier.values().forEach(old -> old.mail.close());
         earlier.clear();
         return total;
+    }
+
+    /** Completes, on any thread, once scratch space has refused or lost some mail. The attempt cannot go on then. */
+    public CompletableFuture<UncheckedIOException> scratchFailure() {
+        return scratchFailure;
+    }
+
+    /** Comes before anything leaves this node that a job has made of its mail, since the job may have swallowed the failure. */
+    public void requireWholeMail() {
+        if (scratchFailure.isDone()) {
+            throw scratchFailure.join();
+        }
     }
 
     /** Takes in a frame of this epoch. It never waits, whatever this member is doing. */
@@ -174,7 +190,7 @@ public final class Exchange implements AutoCloseable {
         return rounds.computeIfAbsent(
                 barrier,
                 _ -> new Round(
-                        new Mail(bufferBytes, node.memory(), node.platform().scratch()),
+                        new Mail(bufferBytes, node.memory(), node.platform().scratch(), scratchFailure::complete),
                         hops.stream().map(_ -> new Arrivals()).toList()));
     }
 

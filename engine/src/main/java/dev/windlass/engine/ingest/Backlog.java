@@ -1,9 +1,9 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.memory.MemoryAccount;
-import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.WindowCount;
@@ -38,6 +38,7 @@ public final class Backlog {
     private final EngineSettings settings;
     private final MemoryAccount memory;
     private final Shelf shelf;
+    private final int batchWindows;
     private final NavigableMap<Long, WindowInput> windows = new TreeMap<>();
     private final Queue<HeldPart> bundles = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.firstWindow()));
     private long droppedThrough = Long.MIN_VALUE;
@@ -52,6 +53,7 @@ public final class Backlog {
 
     Backlog(NodeContext node) {
         this.settings = node.settings();
+        this.batchWindows = node.tuning().limit(Limit.BATCH_WINDOWS);
         this.memory = node.memory();
         this.shelf = new Shelf(node.platform().scratch());
     }
@@ -147,7 +149,7 @@ public final class Backlog {
 
     /** Returns the first windows before the given one, as many as a batch can hold. */
     public List<WindowCount> waitingBelow(long window) {
-        return counts(windows.headMap(window), Batch.MAX_WINDOWS);
+        return counts(windows.headMap(window), batchWindows);
     }
 
     /** Returns the first windows, no more than a batch can hold. */
@@ -158,7 +160,7 @@ public final class Backlog {
     /** Returns the first window that has more input than so many bytes, among as many as a batch can hold. */
     public long firstLargerThan(long limitBytes) {
         Iterator<Map.Entry<Long, WindowInput>> all = windows.entrySet().iterator();
-        for (int seen = 0; seen < Batch.MAX_WINDOWS && all.hasNext(); seen++) {
+        for (int seen = 0; seen < batchWindows && all.hasNext(); seen++) {
             Map.Entry<Long, WindowInput> window = all.next();
             if (window.getValue().released > 0 || window.getValue().rowBytes() > limitBytes) {
                 return window.getKey();
@@ -262,7 +264,7 @@ public final class Backlog {
 
     private void unbundleFirstWindows() {
         while (!bundles.isEmpty()
-                && waitingBelow(bundles.element().firstWindow()).size() < Batch.MAX_WINDOWS) {
+                && waitingBelow(bundles.element().firstWindow()).size() < batchWindows) {
             HeldPart bundle = bundles.remove();
             bytes -= WINDOW_OVERHEAD_BYTES + bytesOf(bundle);
             bundle.part().unbundle(settings).stream()

@@ -13,7 +13,6 @@ import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
-import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
@@ -189,8 +188,10 @@ public final class InputLog implements AutoCloseable {
         if (movedVerdicts
                 || extents.isWorthCompacting(checkpointBytes, segmentBytes)
                 || bytesSinceCheckpoint > Math.max(segmentBytes / CHECKPOINTS_PER_SEGMENT, 2 * checkpointBytes)) {
-            InputCheckpoint checkpoint =
-                    index.checkpoint(journal.end(), decisions.recent(), backlog.first(Batch.MAX_WINDOWS));
+            InputCheckpoint checkpoint = index.checkpoint(
+                    journal.end(),
+                    decisions.recent(),
+                    backlog.first(node.tuning().limit(Limit.BATCH_WINDOWS)));
             long covered = bytesSinceCheckpoint;
             checkpointBytes = journal.attach(
                     new Attachment.Checkpoint(expiredThrough),

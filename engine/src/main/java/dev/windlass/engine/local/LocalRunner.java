@@ -8,6 +8,7 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.loop.Lockstep;
@@ -20,7 +21,6 @@ import dev.windlass.engine.loop.WindowLoop;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
-import dev.windlass.engine.platform.Scratch;
 import dev.windlass.engine.read.PartitionRows;
 import dev.windlass.engine.read.RoutedWindow;
 import dev.windlass.engine.state.CarriedState;
@@ -46,7 +46,6 @@ public final class LocalRunner implements AutoCloseable {
     private final MemoryAccount heap = MemoryAccount.unlimited();
     private final Catalog catalog;
     private final Options options;
-    private final Scratch scratch = OffHeapRegion::new;
     private final Arena memory = Arena.ofShared();
     private final AtomicLong allocatedBytes = new AtomicLong();
     private final List<CarriedState> states;
@@ -141,7 +140,7 @@ public final class LocalRunner implements AutoCloseable {
         Lockstep loops = newLoop(window, shares, threads);
         long messages = 0;
         while (!loops.oldest().ended()) {
-            Mail mail = new Mail(BUFFER_BYTES, heap, scratch);
+            Mail mail = newMail();
             Tally tally = loops.superstep(mail);
             loops.advance(tally, mail);
             messages += tally.loops().getFirst().messages();
@@ -197,10 +196,19 @@ public final class LocalRunner implements AutoCloseable {
     }
 
     private Lockstep newLoop(long window, List<WindowLoop.Share> shares, Threads threads) {
-        var limits = new WindowLoop.Limits(states.size(), options.maxSupersteps(), BUFFER_BYTES, new LoopMemory(heap));
+        var limits = new WindowLoop.Limits(
+                states.size(),
+                options.maxSupersteps(),
+                BUFFER_BYTES,
+                Limit.PARCEL_BYTES.standard(),
+                new LoopMemory(heap));
         Lockstep loops = new Lockstep(threads, shares.size());
-        loops.add(new WindowLoop(catalog, limits, window, shares, new Mail(BUFFER_BYTES, heap, scratch), 0));
+        loops.add(new WindowLoop(catalog, limits, window, shares, newMail(), 0));
         return loops;
+    }
+
+    private Mail newMail() {
+        return new Mail(BUFFER_BYTES, heap, OffHeapRegion::new, _ -> {});
     }
 
     private static List<List<byte[]>> save(WindowLoop loop, List<WindowLoop.Share> shares) {

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,10 +79,11 @@ final class Appender {
         work.raise();
     }
 
-    /** Runs until it is cancelled, or another node opens the journal. */
-    void run() {
+    /** Runs until it is cancelled, or another node opens the journal. Creating the first ledger counts as opening it. */
+    void run(OpeningLimit limit) {
         try {
-            while (fibers.retry(this::startSegment, e -> setTrouble("cannot create a ledger: " + e.getMessage()))) {
+            Supplier<Boolean> start = () -> isFirstSegment ? limit.call(false, this::startSegment) : startSegment();
+            while (fibers.retry(start, e -> setTrouble("cannot create a ledger: " + e.getMessage()))) {
                 setTrouble("");
                 confirmUntilSegmentEnds();
                 closeLedger();

@@ -34,13 +34,27 @@ public final class Journal {
     }
 
     /**
-     * Takes over a journal, or creates it.
+     * Takes over a journal, or creates it. It can be read when this returns, and written a moment later.
      *
+     * @param urgent whether reading it goes before the other work that waits for the {@code limit}
      * @param scope in which the journal writes; cancelling it closes the journal
      * @param onChange told when {@link #trouble} has changed
      * @throws EngineException if it has been opened in a later epoch, or too few copies can be reached
      */
-    public static Journal open(Storage storage, String name, long epoch, Scope scope, Runnable onChange) {
+    public static Journal open(
+            Storage storage,
+            String name,
+            long epoch,
+            OpeningLimit limit,
+            boolean urgent,
+            Scope scope,
+            Runnable onChange) {
+        Journal journal = limit.call(urgent, () -> fence(storage, name, epoch, onChange));
+        scope.spawn(() -> journal.appender.run(limit));
+        return journal;
+    }
+
+    private static Journal fence(Storage storage, String name, long epoch, Runnable onChange) {
         Cell<Manifest> manifest =
                 Cell.read(storage.fibers(), storage.metadata(), name, Manifest.FORMAT, Manifest.EMPTY);
         if (manifest.value().epoch() > epoch) {
@@ -55,9 +69,7 @@ public final class Journal {
             end = Span.position(last.number(), sealed.size());
             sealed.close();
         }
-        Journal journal = new Journal(storage, name, manifest, end, onChange);
-        scope.spawn(journal.appender::run);
-        return journal;
+        return new Journal(storage, name, manifest, end, onChange);
     }
 
     /**

@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one thread sends and contributes in one window's superstep, over all the partitions that it runs. */
 final class Lane {
-    /** Large enough to make a parcel's overhead small, and small enough to be combined within the processor's cache. */
-    private static final long PARCEL_BYTES = 32 << 10;
-
     /** Even a spilled parcel costs some heap, so parcels of a few messages would make spilling pointless. */
     private static final long MIN_PARCEL_BYTES = 1 << 10;
 
@@ -23,13 +20,15 @@ final class Lane {
     private final boolean lastAllowed;
     private boolean votedToContinue;
 
-    Lane(Catalog catalog, int partitions, Mailbox mail, long bufferBytes, boolean lastAllowed) {
+    Lane(Catalog catalog, WindowLoop.Limits limits, Mailbox mail, boolean lastAllowed) {
         this.lastAllowed = lastAllowed;
         this.catalog = catalog;
-        this.partitions = partitions;
+        this.partitions = limits.partitions();
         this.mail = mail;
         this.outboxBytes = Math.min(
-                Math.clamp(bufferBytes / 4, MIN_PARCEL_BYTES * partitions, PARCEL_BYTES * partitions),
+                Math.min(
+                        Math.max(limits.bufferBytes() / 4, MIN_PARCEL_BYTES * partitions),
+                        limits.parcelBytes() * partitions),
                 Network.MAX_FRAME_BYTES / 4);
         this.outboxes = new SortingOutbox[catalog.channels().size()];
         this.aggregates = catalog.identities();

@@ -5,11 +5,13 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Scratch;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -21,13 +23,19 @@ import java.util.function.Supplier;
  */
 public final class Mail implements AutoCloseable {
     private final Shelf shelf;
+    private final Consumer<UncheckedIOException> onFailure;
     private final Map<Address, List<Parcel>> parcels = new LinkedHashMap<>();
     private final long limitBytes;
     private final MemoryAccount memory;
     private final Reservation reservation;
 
-    /** Keeps up to {@code limitBytes} in the heap, as far as {@code memory} has room. */
-    public Mail(long limitBytes, MemoryAccount memory, Scratch scratch) {
+    /**
+     * Keeps up to {@code limitBytes} in the heap, as far as {@code memory} has room.
+     *
+     * @param onFailure told before a failure of scratch space is thrown, since a job's code may be what catches that
+     */
+    public Mail(long limitBytes, MemoryAccount memory, Scratch scratch, Consumer<UncheckedIOException> onFailure) {
+        this.onFailure = onFailure;
         this.limitBytes = limitBytes;
         this.memory = memory;
         this.reservation = memory.openGauge(Use.MAIL);
@@ -41,8 +49,8 @@ public final class Mail implements AutoCloseable {
         if (heldBytes <= limitBytes && reservation.tryResize(heldBytes)) {
             contents = () -> messages;
         } else {
-            Shelf.Ticket ticket = shelf.put(messages);
-            contents = () -> unshelve(ticket);
+            Shelf.Ticket ticket = onShelf(() -> shelf.put(messages));
+            contents = () -> onShelf(() -> shelf.get(ticket));
         }
         parcels.computeIfAbsent(new Address(partition, Mailbox.boxOf(channel)), _ -> new ArrayList<>())
                 .add(new Parcel(partition, channel, contents));
@@ -71,8 +79,13 @@ public final class Mail implements AutoCloseable {
         shelf.close();
     }
 
-    private synchronized Rows unshelve(Shelf.Ticket ticket) {
-        return shelf.get(ticket);
+    private synchronized <T> T onShelf(Supplier<T> use) {
+        try {
+            return use.get();
+        } catch (UncheckedIOException e) {
+            onFailure.accept(e);
+            throw e;
+        }
     }
 
     private record Address(int partition, int box) {}

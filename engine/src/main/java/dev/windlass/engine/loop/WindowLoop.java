@@ -171,7 +171,7 @@ public final class WindowLoop {
 
         /** Gives partitions their turns on the calling thread, until none is left. */
         void help() {
-            Lane lane = new Lane(catalog, limits.partitions(), outgoing, limits.bufferBytes(), isLastAllowed());
+            Lane lane = new Lane(catalog, limits, outgoing, isLastAllowed());
             for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
                 Share share = shares.get(index);
                 if (position.barriers() == 0) {
@@ -197,6 +197,6 @@ public final class WindowLoop {
     /** One partition's share of a pass. {@code input} may be partly prepared. A loop that is restored does not use it. */
     public record Share(PartitionLoop loop, CarriedState state, List<Rows> input) {}
 
-    /** The sizes that a loop works within. {@code bufferBytes} bounds the messages that a thread holds back. */
-    public record Limits(int partitions, int maxSupersteps, long bufferBytes, LoopMemory memory) {}
+    /** The sizes that a loop works within. A thread holds back up to {@code bufferBytes}, or {@code parcelBytes} for each partition. */
+    public record Limits(int partitions, int maxSupersteps, long bufferBytes, long parcelBytes, LoopMemory memory) {}
 }

@@ -1,6 +1,5 @@
 package dev.windlass.engine.page;
 
-import dev.windlass.engine.platform.Scratch;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
@@ -13,22 +12,17 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class OverflowAllocator implements SegmentAllocator {
     private final SegmentAllocator memory;
     private final AtomicLong leftBytes;
-    private final Scratch.Region overflow;
+    private final SegmentAllocator overflow;
 
-    public OverflowAllocator(SegmentAllocator memory, long boundBytes, Scratch scratch) {
+    public OverflowAllocator(SegmentAllocator memory, long boundBytes, SegmentAllocator overflow) {
         this.memory = memory;
         this.leftBytes = new AtomicLong(boundBytes);
-        this.overflow = scratch.open();
+        this.overflow = overflow;
     }
 
     /** The last chunk of memory may end past the bound. Throws an {@link UncheckedIOException} if the disk is full too. */
     @Override
     public MemorySegment allocate(long bytes, long alignment) {
-        if (leftBytes.getAndAdd(-bytes) > 0) {
-            return memory.allocate(bytes, alignment);
-        }
-        synchronized (overflow) {
-            return overflow.allocate(Math.toIntExact(bytes));
-        }
+        return (leftBytes.getAndAdd(-bytes) > 0 ? memory : overflow).allocate(bytes, alignment);
     }
 }

@@ -28,6 +28,7 @@ public interface Disk {
      *
      * @param device the same for nodes that share a disk
      * @param freeBytes what can be written before the disk counts as full
+     * @param copyBytes all files in the partitions' folders, whether or not this process has read them
      */
-    record Space(long device, long freeBytes, long ledgerBytes) {}
+    record Space(long device, long freeBytes, long ledgerBytes, long copyBytes) {}
 }

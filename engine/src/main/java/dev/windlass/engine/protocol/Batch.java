@@ -11,8 +11,6 @@ import dev.windlass.api.LoopContext;
  * @param early whether this is a pass over one window that is still open
  */
 public record Batch(long number, long[] windows, int pass, boolean early) {
-    public static final int MAX_WINDOWS = 256;
-
     /** The other passes that a window may have are kept for the input that is waiting when it closes. */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 

@@ -6,6 +6,8 @@ public record Copy(int partition, Warmth warmth) {
     public enum Warmth {
         /** It has nothing, which is never reported. */
         ABSENT,
+        /** It is to follow the journal, and its disk has no room for that. */
+        NO_ROOM,
         /** It has files, which may be far behind, or owns the partition. */
         STORED,
         /** It follows the journal, and has not reached the end yet. */

@@ -31,7 +31,11 @@ public record NodeContext(
     public static NodeContext create(int id, EngineSettings settings, Tuning tuning, JobPlan job, Platform platform) {
         Fibers fibers = new Fibers(platform.scheduler(), platform.lineup().get().count());
         Rpc rpc = new Rpc(
-                id, fibers, platform.network(), platform.scheduler().random().nextLong());
+                id,
+                fibers,
+                platform.network(),
+                platform.scheduler().random().nextLong(),
+                tuning.limit(Limit.LARGE_MESSAGE_BYTES));
         ClusterView view = new ClusterView(fibers, Shape.of(settings, job), settings);
         return new NodeContext(
                 id, settings, tuning, Catalog.of(job), platform, fibers, rpc, view, new Router(fibers, rpc, view));

@@ -52,7 +52,7 @@ public record Report(
                 || input.accepting != earlier.input.accepting
                 || input.delayed.hasSettledFirstOf(earlier.input.delayed)
                 || input.sealedBelow != earlier.input.sealedBelow
-                || input.listedBelow() != earlier.input.listedBelow()
+                || input.listedBelow != earlier.input.listedBelow
                 || loop.ready != earlier.loop.ready
                 || loop.finishedBatch() > earlier.loop.finishedBatch()
                 || !Objects.equals(loop.failure, earlier.loop.failure)
@@ -66,6 +66,7 @@ public record Report(
      * @param accepting whether all its partitions can log input
      * @param sealedBelow earlier windows are closed here, and all their input is logged and counted
      * @param waiting the first of those that have input here and are not published
+     * @param listedBelow no earlier window is left out of {@code waiting}
      * @param firstLarge the first window that may need more than one pass here
      * @param firstOpen what it has logged so far for the first open window
      * @param fullPass whether it holds as much of that as a pass can take
@@ -76,18 +77,12 @@ public record Report(
             Delayed delayed,
             long sealedBelow,
             List<WindowCount> waiting,
+            long listedBelow,
             long firstLarge,
             WindowCount firstOpen,
             boolean fullPass,
             long lastWindow,
-            long backlogBytes) {
-        /** Returns the window before which {@link #waiting} leaves none out. */
-        public long listedBelow() {
-            return waiting.size() < Batch.MAX_WINDOWS
-                    ? sealedBelow
-                    : waiting.getLast().window() + 1;
-        }
-    }
+            long backlogBytes) {}
 
     /**
      * The batches that the node knows to be on their way.

@@ -9,6 +9,8 @@ import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.state.StateImage;
 import dev.windlass.engine.wire.StoredFormat;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -24,6 +26,9 @@ final class DiskCopy {
             new StoredFormat<>("image", Description.class, "ImageDescription", 11);
     private static final String DRAFT = "image.draft";
 
+    /** An empty file, which is there while this node is the partition's standby. */
+    private static final String STANDBY_MARK = "standby";
+
     /** The tail that makes a new image worth writing, as a share of the last. Replaying it takes a few times as long as reading that. */
     private static final int IMAGE_BYTES_PER_TAIL_BYTE = 8;
 
@@ -36,6 +41,10 @@ final class DiskCopy {
     private final long minTailBytes;
     private final Tail tail;
     private volatile long imageBytes;
+    private volatile boolean markedAsStandby;
+
+    /** Whether an earlier process had marked the copy as a standby, and about how much memory its image would take. */
+    record Glance(boolean wasStandby, long memoryBytes) {}
 
     private record Description(Identity identity, StateImage.Outline state, MemoryCopy.Standing journal) {}
 
@@ -90,6 +99,31 @@ final class DiskCopy {
         tail.append(record);
     }
 
+    /** Tells whether this process has set the mark. It does not use the disk. */
+    boolean isMarkedAsStandby() {
+        return markedAsStandby;
+    }
+
+    /** Returns nothing unless there is an image. */
+    Optional<Glance> glance() {
+        List<String> names = folder.names();
+        if (!names.contains(IMAGE)) {
+            return Optional.empty();
+        }
+        try (Folder.File file = folder.open(IMAGE)) {
+            return Optional.of(new Glance(names.contains(STANDBY_MARK), file.size()));
+        }
+    }
+
+    void markAsStandby(boolean standby) {
+        markedAsStandby = standby;
+        if (standby) {
+            folder.open(STANDBY_MARK).close();
+        } else {
+            folder.delete(STANDBY_MARK);
+        }
+    }
+
     Folder.File openDraft() {
         folder.delete(DRAFT);
         return folder.open(DRAFT);
@@ -119,6 +153,7 @@ final class DiskCopy {
 
     /** Like {@link #deleteImage}, for every file. No copy in memory may still be using one. */
     void delete() {
+        markedAsStandby = false;
         deleteImage();
         folder.names().forEach(folder::delete);
     }

@@ -48,6 +48,7 @@ public final class Replica {
     private final Permits user;
     private volatile ReplicaState state = UNREAD;
     private volatile @Nullable MemoryCopy memory;
+    private long loadMillis;
 
     /** {@code onDamage} is told, on any thread, when a spilled page turns out to be damaged. */
     Replica(NodeContext node, int partition, Runnable onDamage) {
@@ -85,19 +86,21 @@ public final class Replica {
      * adds nothing to the disk copy.
      */
     public MemoryCopy restore(JournalView journal, Version base) {
-        long start = fibers.now();
-        MemoryCopy warm = memory;
+        MemoryCopy warm = memory().orElse(null);
         MemoryCopy copy = prove(journal);
         long loaded = fibers.now();
         long bytesRead = replay.intoMemory(copy, journal);
-        fibers.compute(1, () -> copy.endAt(base));
+        fibers.compute(1, () -> {
+            copy.endAt(base);
+            space.tryOnDisk(() -> disk.markAsStandby(false));
+        });
         moveTo(OWNED, copy);
         LOG.info(
                 "Partition {} is restored: {}, and {} KiB of its journal in {} ms",
                 partition,
                 copy.equals(warm)
                         ? "from memory"
-                        : "with " + (disk.bytes() >> 20) + " MiB from the disk in " + (loaded - start) + " ms",
+                        : "with " + (disk.bytes() >> 20) + " MiB from the disk in " + loadMillis + " ms",
                 bytesRead >> 10,
                 fibers.now() - loaded);
         return copy;
@@ -176,11 +179,27 @@ public final class Replica {
 
     /** Drops all that this node has of the partition. */
     void delete() {
-        unload();
+        unloadAndWait();
         if (state != DISCARDED) {
             moveTo(DISCARDED, null);
         }
         deleteIfDiscarded();
+    }
+
+    /** Leaves a hint for the next process on this node, which is to load this copy first. */
+    void markAsStandby() {
+        if (!disk.isMarkedAsStandby()) {
+            fibers.compute(1, () -> space.tryOnDisk(() -> disk.markAsStandby(true)));
+        }
+    }
+
+    /** Looks at the files that an earlier process has left, without reading them. For compute threads. */
+    Optional<DiskCopy.Glance> glance() {
+        try {
+            return disk.glance();
+        } catch (UncheckedIOException _) {
+            return Optional.empty();
+        }
     }
 
     ReplicaState state() {
@@ -202,13 +221,15 @@ public final class Replica {
     }
 
     /** Loads whatever the disk has, unless something sound is in memory. It needs no journal, and proves nothing. */
-    void load() {
+    public void load() {
         if (isDamaged()) {
-            unload();
+            unloadAndWait();
         }
         deleteIfDiscarded();
         if (!state.isInMemory()) {
+            long start = fibers.now();
             readDisk(this::loadFromDisk);
+            loadMillis = fibers.now() - start;
         }
     }
 

@@ -52,10 +52,6 @@ final class ReplicaSpace {
         return atOwner.pageBytes() > 0 ? atOwner.pageBytes() : disk.bytes();
     }
 
-    long imageAndTailBytes() {
-        return disk.bytes();
-    }
-
     /** Returns about how large a standby's files are. It knows its own spilled pages only while it is in memory. */
     long standbyBytes() {
         return disk.bytes() + (hasSpilled() ? atOwner.spilledBytes() : 0);

@@ -2,6 +2,7 @@ package dev.windlass.engine.replica;
 
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
+import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
@@ -28,6 +29,8 @@ public final class Replicas {
     private final NodeContext node;
     private final Upkeep upkeep;
     private final Scrubber scrubber;
+    private final Permits loading;
+    private final Preloader preloader;
     private final Map<Integer, Replica> replicas = new TreeMap<>();
     private final Map<Integer, Standby> standbys = new TreeMap<>();
     private final Set<Integer> owned = new TreeSet<>();
@@ -46,11 +49,19 @@ public final class Replicas {
         node.platform().disk().partitionsAtStart().stream()
                 .filter(partition -> partition < node.settings().partitions())
                 .forEach(held::add);
+        held.forEach(this::replicaOf);
+        this.loading = new Permits(node.fibers(), node.platform().scheduler().cores() + 1);
+        this.preloader = new Preloader(node, loading, new TreeMap<>(replicas));
         node.fibers().spawn(this::keepPagesSpare);
     }
 
     public Upkeep upkeep() {
         return upkeep;
+    }
+
+    /** Limits the states that are read at once, since each holds buffers outside the heap. */
+    public Permits loading() {
+        return loading;
     }
 
     /** Returns a partition's replica for its owner, as warm as its standby has kept it. */
@@ -69,6 +80,9 @@ public final class Replicas {
 
     /** Unloads as many standbys as it takes to restore the partitions that have just been {@linkplain #own taken}. */
     public void makeRoom() {
+        if (!owned.isEmpty()) {
+            stopPreloading();
+        }
         long excess = wantedPageBytes() - (long) (node.platform().pages().capacityBytes() * MemoryForecast.LIMIT_SHARE);
         for (Map.Entry<Integer, Standby> standby : standbys.entrySet()) {
             long bytes = replicaOf(standby.getKey()).footprint().pageBytes();
@@ -86,18 +100,6 @@ public final class Replicas {
                 .filter(replica -> !isRestoring(replica))
                 .map(Replica::footprint)
                 .toList();
-    }
-
-    /** Returns the size of the files that would be deleted to make room. */
-    public long cacheBytes() {
-        return owned.stream()
-                        .map(this::replicaOf)
-                        .mapToLong(replica -> replica.space().imageAndTailBytes())
-                        .sum()
-                + standbys.keySet().stream()
-                        .map(this::replicaOf)
-                        .mapToLong(replica -> replica.space().standbyBytes())
-                        .sum();
     }
 
     /** Starts and stops standbys, and deletes copies. */
@@ -118,6 +120,7 @@ public final class Replicas {
                             _ -> new Standby(node, partition, replicaOf(partition), upkeep, this::wantedPageBytes))
                     .setTakingOver(loaded.contains(partition));
         }
+        stopPreloading();
         boolean keepsIdleCopies = new CacheRoom(node.platform().disk()).keepsStandbys();
         for (int partition : notOwned(
                 keepsIdleCopies
@@ -135,7 +138,7 @@ public final class Replicas {
                         partition,
                         Optional.ofNullable(standbys.get(partition))
                                 .map(Standby::warmth)
-                                .orElse(Copy.Warmth.STORED)))
+                                .orElse(preloader.hasChosen(partition) ? Copy.Warmth.CATCHING_UP : Copy.Warmth.STORED)))
                 .toList();
     }
 
@@ -168,6 +171,12 @@ public final class Replicas {
 
     private static boolean isRestoring(Replica owned) {
         return owned.state() != ReplicaState.OWNED;
+    }
+
+    private void stopPreloading() {
+        preloader.stop().stream()
+                .filter(partition -> !owned.contains(partition) && !standbys.containsKey(partition))
+                .forEach(partition -> whenIdle(partition, Replica::unload));
     }
 
     private void stopStandby(int partition) {

@@ -65,7 +65,10 @@ final class Standby {
 
     Copy.Warmth warmth() {
         if (!caughtUp || replica.isDamaged()) {
-            return Copy.Warmth.CATCHING_UP;
+            boolean blocked = !takingOver
+                    && !replica.state().isInMemory()
+                    && !replica.space().hasRoomOnDisk();
+            return blocked ? Copy.Warmth.NO_ROOM : Copy.Warmth.CATCHING_UP;
         }
         return replica.memory().isPresent() ? Copy.Warmth.IN_MEMORY : Copy.Warmth.ON_DISK;
     }
@@ -110,7 +113,8 @@ final class Standby {
             caughtUp = false;
             replica.delete();
         }
-        if (replica.memory().isPresent()) {
+        replica.markAsStandby();
+        if (replica.state().isInMemory()) {
             replica.followInMemory(journal, committed);
             caughtUp = true;
         } else if (!takingOver) {

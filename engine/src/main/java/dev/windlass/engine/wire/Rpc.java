@@ -26,12 +26,10 @@ public final class Rpc {
     /** A call that takes longer raises doubt about the link. */
     private static final long SLOW_MILLIS = 400;
 
-    /** A frame of this size takes a millisecond or more to write, which heartbeats should not wait for. */
-    private static final int LARGE_FRAME_BYTES = 4 << 20;
-
     private final int self;
     private final Fibers fibers;
     private final Network network;
+    private final int largeMessageBytes;
     private final Map<Class<?>, Route> routes = new ConcurrentHashMap<>();
     private final Map<Long, OpenCall> openCalls = new ConcurrentHashMap<>();
     private final Reachability reachability;
@@ -42,7 +40,8 @@ public final class Rpc {
     private record OpenCall(int node, Consumer<Record> onArrival, CompletableFuture<Record> answer) {}
 
     /** {@code firstCall} is random, so that an answer to an earlier process on this node matches no call. */
-    public Rpc(int self, Fibers fibers, Network network, long firstCall) {
+    public Rpc(int self, Fibers fibers, Network network, long firstCall, int largeMessageBytes) {
+        this.largeMessageBytes = largeMessageBytes;
         this.self = self;
         this.fibers = fibers;
         this.network = network;
@@ -246,7 +245,7 @@ public final class Rpc {
             throw EngineException.jobFailed("Node " + self + " has an answer of " + frame.size()
                     + " bytes, and the limit is " + (Network.MAX_FRAME_BYTES >> 20) + " MiB");
         }
-        boolean aside = mayWait && frame.size() >= LARGE_FRAME_BYTES;
+        boolean aside = mayWait && frame.size() >= largeMessageBytes;
         network.send(node, lane, aside ? fibers.compute(() -> frame.toBytes(0)) : frame.toBytes(0));
     }
 

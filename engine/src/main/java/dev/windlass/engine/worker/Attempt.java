@@ -62,6 +62,7 @@ final class Attempt {
         this.scope = node.fibers().newScope();
         this.exchange = new Exchange(node, plan, scope);
         this.threads = threads;
+        var _ = exchange.scratchFailure().thenAccept(cause -> node.fibers().runInTurn(() -> fail(cause)));
         scope.spawnComputing(() -> soleAttempt.hold(this::run));
     }
 
@@ -154,7 +155,13 @@ final class Attempt {
         return run.run();
     }
 
-    private void fail(RuntimeException cause) {
+    /** A failure of scratch space may surface as one of the job, in whose code it is met. */
+    private void fail(RuntimeException surfaced) {
+        if (failure != null) {
+            return;
+        }
+        RuntimeException cause =
+                exchange.scratchFailure().isDone() ? exchange.scratchFailure().join() : surfaced;
         failure = Report.Failure.of(cause);
         if (damagedPartitions().length == 0) {
             LOG.warn("The attempt in epoch {} has failed: {}", plan.epoch(), failure.message(), cause.getCause());

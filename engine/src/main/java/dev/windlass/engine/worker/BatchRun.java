@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
 import dev.windlass.engine.ingest.PassInput;
@@ -87,6 +88,7 @@ final class BatchRun {
                 superstep();
             }
         }
+        exchange.requireWholeMail();
         node.fibers().forEach(places(), this::sync);
         return new Report.Finished(batch.number(), results);
     }
@@ -148,7 +150,11 @@ final class BatchRun {
         Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
         places().forEach(place -> shares.put(shareAt.apply(place), log(place)));
         var limits = new WindowLoop.Limits(
-                node.settings().partitions(), node.settings().maxSupersteps(), exchange.bufferBytes(), memory);
+                node.settings().partitions(),
+                node.settings().maxSupersteps(),
+                exchange.bufferBytes(),
+                node.tuning().limit(Limit.PARCEL_BYTES),
+                memory);
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);

@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
@@ -8,6 +9,8 @@ import dev.windlass.engine.ingest.Admission;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Outstanding;
 import dev.windlass.engine.ingest.PassSize;
+import dev.windlass.engine.log.OpeningLimit;
+import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
@@ -22,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The partitions that this process owns under the last plan that it has adopted. */
 final class OwnedPartitions {
@@ -41,7 +45,8 @@ final class OwnedPartitions {
         this.replicas = new Replicas(node);
         this.shared = new Partition.Shared(
                 admission,
-                new Permits(node.fibers(), node.platform().scheduler().cores() + 1),
+                new OpeningLimit(node.fibers(), node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE)),
+                replicas.loading(),
                 new Permits(node.fibers(), node.platform().scheduler().cores()),
                 replicas.upkeep(),
                 onChange);
@@ -49,6 +54,7 @@ final class OwnedPartitions {
 
     /** Closes the partitions that a plan takes away, and begins to restore those that it adds. */
     void adopt(Plan plan, boolean member) {
+        shareOpeningLimit(plan);
         adoptedEpoch = plan.epoch();
         for (int number = 0; number < plan.owners().length; number++) {
             boolean owned = member && plan.owners()[number] == node.id();
@@ -65,6 +71,13 @@ final class OwnedPartitions {
         }
         partitions.values().forEach(partition -> partition.state().ifPresent(StateLog::expectRollBack));
         replicas.makeRoom();
+    }
+
+    void direct(Duties duties) {
+        replicas.direct(duties);
+        if (duties.turnToOpen()) {
+            shared.opening().takeTurn();
+        }
     }
 
     long epoch() {
@@ -128,13 +141,18 @@ final class OwnedPartitions {
                 ? 0
                 : logs.stream().mapToLong(InputLog::sealedBelow).reduce(firstOpen, Math::min);
         long passBytes = PassSize.bytesForPartition(node);
+        int batchWindows = node.tuning().limit(Limit.BATCH_WINDOWS);
+        List<WindowCount> waiting = WindowCount.merge(
+                logs.stream()
+                        .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
+                        .toList(),
+                batchWindows);
         return new Report.Input(
                 partitions.values().stream().allMatch(Partition::isAccepting),
                 admission.outstanding().report(),
                 sealedBelow,
-                WindowCount.merge(logs.stream()
-                        .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
-                        .toList()),
+                waiting,
+                waiting.size() < batchWindows ? sealedBelow : waiting.getLast().window() + 1,
                 logs.stream()
                         .mapToLong(log -> log.backlog().firstLargerThan(passBytes))
                         .reduce(Long.MAX_VALUE, Math::min),
@@ -155,11 +173,28 @@ final class OwnedPartitions {
                 node.platform().pages().capacityBytes() - admission.filterBytes(),
                 replicas.footprints(),
                 node.platform().disk().space(),
-                replicas.cacheBytes(),
                 admission.credit().admittedBytes(),
                 admission.backlogBytes(),
                 admission.credit().wantedBytes(),
                 admission.laterBytes());
+    }
+
+    /** This node may have missed plans, and the others may still be opening what those gave them. */
+    private void shareOpeningLimit(Plan plan) {
+        long ownFirstMove = IntStream.range(0, plan.owners().length)
+                .filter(partition -> plan.owners()[partition] == node.id())
+                .mapToLong(partition -> plan.ownedSince()[partition])
+                .filter(since -> since > adoptedEpoch)
+                .reduce(Long.MAX_VALUE, Math::min);
+        List<Integer> opening = IntStream.range(0, plan.owners().length)
+                .filter(partition -> plan.ownedSince()[partition] >= ownFirstMove)
+                .mapToObj(partition -> plan.owners()[partition])
+                .distinct()
+                .sorted()
+                .toList();
+        if (!opening.isEmpty()) {
+            shared.opening().shareWith(opening.size(), opening.indexOf(node.id()));
+        }
     }
 
     private List<InputLog> inputLogs() {

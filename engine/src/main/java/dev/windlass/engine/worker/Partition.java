@@ -6,15 +6,17 @@ import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.ingest.Admission;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.log.Journal;
+import dev.windlass.engine.log.OpeningLimit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.replica.Committed;
 import dev.windlass.engine.replica.Replica;
 import dev.windlass.engine.replica.Upkeep;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,16 +29,10 @@ final class Partition {
     private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
     private static final long TIDY_MILLIS = 1_000;
 
-    /** As many partitions as a few nodes own are opened at once. More take turns, or they would swamp the voters. */
-    private static final int OPENED_AT_ONCE = 128;
-
-    private static final long OPENING_MILLIS = 15;
-
     private final NodeContext node;
     private final Shared shared;
     private final int number;
     private final long ownedSince;
-    private final long openingDelayMillis;
     private final Scope scope;
 
     private final Side<InputLog> input = new Side<>("input");
@@ -46,20 +42,22 @@ final class Partition {
     /**
      * What the partitions of one node share.
      *
-     * @param restoring limits the states that are read at once, since each holds buffers outside the heap
+     * @param restoring limits the states that are read at once
      * @param onChange told when what the node has to report may have changed
      */
-    record Shared(Admission admission, Permits restoring, Permits preparing, Upkeep upkeep, Runnable onChange) {}
+    record Shared(
+            Admission admission,
+            OpeningLimit opening,
+            Permits restoring,
+            Permits preparing,
+            Upkeep upkeep,
+            Runnable onChange) {}
 
     Partition(NodeContext node, Shared shared, Plan plan, int number, Replica replica) {
         this.node = node;
         this.shared = shared;
         this.number = number;
         this.ownedSince = plan.ownedSince()[number];
-        long movedBefore = Arrays.stream(plan.ownedSince(), 0, number)
-                .filter(epoch -> epoch == ownedSince)
-                .count();
-        this.openingDelayMillis = Math.max(0, movedBefore - OPENED_AT_ONCE) * OPENING_MILLIS;
         this.scope = node.fibers().newScope();
 
         scope.spawn(this::runInput);
@@ -141,6 +139,11 @@ final class Partition {
 
     private void runState(Replica replica, Committed kept) {
         try {
+            node.fibers()
+                    .forEach(
+                            List.<Runnable>of(
+                                    state::open, () -> shared.restoring().hold(replica::load)),
+                            Runnable::run);
             StateLog log =
                     state.restore(journal -> shared.restoring().call(() -> new StateLog(node, journal, replica, kept)));
             var _ = log.state().damage().thenRun(() -> node.fibers().runInTurn(shared.onChange()));
@@ -179,13 +182,27 @@ final class Partition {
             this.name = name;
         }
 
+        /** Takes the journal over, unless that has been done. */
+        Journal open() {
+            if (journal == null) {
+                // Reads wait for the state alone.
+                boolean urgent = this == state;
+                journal = insist(() -> Journal.open(
+                        node.storage(),
+                        name + "-" + number,
+                        ownedSince,
+                        shared.opening(),
+                        urgent,
+                        scope,
+                        shared.onChange()));
+            }
+            return journal;
+        }
+
         L restore(Function<Journal, L> restore) {
-            L restored = node.fibers().retry(() -> tryRestore(restore), failure -> {
-                restoreFailure = "cannot be restored: " + failure.getMessage();
-                shared.onChange().run();
-            });
+            Journal opened = open();
+            L restored = insist(() -> restore.apply(opened));
             log = restored;
-            restoreFailure = "";
             shared.onChange().run();
             return restored;
         }
@@ -195,14 +212,13 @@ final class Partition {
             return trouble.isEmpty() ? "" : "the " + name + " of partition " + number + " " + trouble;
         }
 
-        private L tryRestore(Function<Journal, L> restore) {
-            if (journal == null) {
-                if (openingDelayMillis > 0) {
-                    node.fibers().sleep(openingDelayMillis);
-                }
-                journal = Journal.open(node.storage(), name + "-" + number, ownedSince, scope, shared.onChange());
-            }
-            return restore.apply(journal);
+        private <T> T insist(Supplier<T> step) {
+            T result = node.fibers().retry(step, failure -> {
+                restoreFailure = "cannot be restored: " + failure.getMessage();
+                shared.onChange().run();
+            });
+            restoreFailure = "";
+            return result;
         }
     }
 }

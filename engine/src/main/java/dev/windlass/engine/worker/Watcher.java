@@ -38,6 +38,9 @@ final class Watcher {
     private final Samples disk = new Samples(OWN_SAMPLES);
     private int[] downNodes = {};
 
+    /** Work that drags on while this node reports is no single pause, and keeps further samples from being taken. */
+    private IntSupplier unfinishedWork = () -> 0;
+
     Watcher(NodeContext node) {
         this.node = node;
         this.fibers = node.fibers();
@@ -61,7 +64,7 @@ final class Watcher {
                                 new Timings.Peer(peer.getKey(), peer.getValue().mean()))
                         .toList(),
                 processor.median(),
-                processor.secondLongest(),
+                Math.max(processor.secondLongest(), unfinishedWork.getAsInt()),
                 disk.secondLongest());
     }
 
@@ -99,7 +102,9 @@ final class Watcher {
             long dueAt = fibers.now() + pauseMillis;
             CompletableFuture<Void> work = scheduler.timer(pauseMillis).thenCompose(_ -> scheduler.doStandardWork());
             IntSupplier workMillis = stopwatch(dueAt, work);
+            unfinishedWork = workMillis;
             fibers.await(work);
+            unfinishedWork = () -> 0;
             processor.add(workMillis);
             disk.add(stopwatch(fibers.now(), node.platform().disk().probe(0)));
         }

@@ -101,7 +101,7 @@ public final class Worker {
             attempt.direct(directive.batch(), directive.progress());
         }
         if (directive.duties() != null && directive.progress().epoch() == partitions.epoch()) {
-            partitions.replicas().direct(directive.duties());
+            partitions.direct(directive.duties());
         }
         Allowance allowance = directive.allowance();
         if (allowance != null && allowance.incarnation() == incarnation) {

@@ -127,8 +127,7 @@ class ForecastTest {
         return new Usage(
                 100 * MIB,
                 List.of(),
-                new Disk.Space(device, freeMib * MIB, ledgerMib * MIB),
-                cacheMib * MIB,
+                new Disk.Space(device, freeMib * MIB, ledgerMib * MIB, cacheMib * MIB),
                 0,
                 0,
                 0,

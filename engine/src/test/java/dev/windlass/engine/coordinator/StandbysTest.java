@@ -44,7 +44,7 @@ class StandbysTest {
         Map<Integer, Duties> before = settle(new Standbys(plan.owners().length), plan, Map.of());
 
         Standbys successor = new Standbys(plan.owners().length);
-        successor.choose(plan, nodesOf(plan), copiesOf(before), false);
+        successor.keep(plan, nodesOf(plan), copiesOf(before));
 
         assertThat(successor.duties(plan, List.of(), copiesOf(before), true))
                 .usingRecursiveComparison()
@@ -60,7 +60,7 @@ class StandbysTest {
         Plan without = new Assignment(plan, plan.members().subList(0, 4), Set.of(), copiesOf(duties), Loads.UNKNOWN)
                 .next(false, Version.EMPTY, null);
 
-        standbys.choose(without, nodesOf(without), copiesOf(duties), false);
+        standbys.keep(without, nodesOf(without), copiesOf(duties));
         assertThat(standbys.unprotected(copiesOf(duties))).isEqualTo(2 * PARTITIONS_PER_NODE);
         assertThat(standbys.unprotected(copiesOf(settle(standbys, without, duties))))
                 .isZero();
@@ -75,7 +75,7 @@ class StandbysTest {
         for (Copy.Warmth warmth : List.of(Copy.Warmth.CATCHING_UP, Copy.Warmth.ON_DISK)) {
             Copies copies = new Copies(
                     Map.of(standby, List.of(new Copy(0, warmth)), spare, List.of(new Copy(0, Copy.Warmth.STORED))));
-            standbys.choose(plan, nodesOf(plan), copies, false);
+            standbys.keep(plan, nodesOf(plan), copies);
 
             assertThat(standbys.duties(plan, List.of(), copies, true)
                             .getOrDefault(spare, Duties.NONE)
@@ -103,7 +103,8 @@ class StandbysTest {
         Map<Integer, Duties> duties = start;
         for (int round = 0; round < 2 * plan.owners().length; round++) {
             Copies copies = copiesOf(duties);
-            standbys.choose(plan, nodesOf(plan), copies, true);
+            standbys.keep(plan, nodesOf(plan), copies);
+            standbys.create(plan, List.of(), copies, _ -> true);
             duties = standbys.duties(plan, List.of(), copies, true);
         }
         return duties;

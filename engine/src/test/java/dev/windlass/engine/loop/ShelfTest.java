@@ -1,23 +1,27 @@
 package dev.windlass.engine.loop;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.platform.Scratch;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class ShelfTest {
-    private final MemorySegment space = Arena.ofAuto().allocate(1 << 20, Long.BYTES);
+    private byte[] space = {};
 
     private final Scratch scratch = () -> new Scratch.Region() {
         @Override
-        public MemorySegment allocate(int bytes) {
-            return space.asSlice(0, bytes);
+        public long append(byte[] bytes, int length) {
+            space = Arrays.copyOf(bytes, length);
+            return 0;
+        }
+
+        @Override
+        public byte[] read(long position, int length) {
+            return space.clone();
         }
 
         @Override
@@ -30,7 +34,7 @@ class ShelfTest {
         messages.add(7, 8);
         try (Shelf shelf = new Shelf(scratch)) {
             var ticket = shelf.put(messages);
-            for (long position = 0; position < messages.packedBytes(); position++) {
+            for (int position = 0; position < messages.packedBytes(); position++) {
                 flipABit(position);
                 assertThatThrownBy(() -> shelf.get(ticket)).isInstanceOf(UncheckedIOException.class);
                 flipABit(position);
@@ -39,7 +43,7 @@ class ShelfTest {
         }
     }
 
-    private void flipABit(long position) {
-        space.set(JAVA_BYTE, position, (byte) (space.get(JAVA_BYTE, position) ^ 1));
+    private void flipABit(int position) {
+        space[position] ^= 1;
     }
 }

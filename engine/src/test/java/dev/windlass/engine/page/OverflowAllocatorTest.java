@@ -2,9 +2,7 @@ package dev.windlass.engine.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.engine.platform.Scratch;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,15 +16,9 @@ class OverflowAllocatorTest {
 
     @Test
     void aPoolThatIsAskedForMoreThanItsCapacityTakesScratchSpace() {
-        Scratch scratch = () -> new Scratch.Region() {
-            @Override
-            public MemorySegment allocate(int bytes) {
-                scratchBytes += bytes;
-                return Arena.ofAuto().allocate(bytes, Long.BYTES);
-            }
-
-            @Override
-            public void close() {}
+        SegmentAllocator scratch = (bytes, alignment) -> {
+            scratchBytes += bytes;
+            return Arena.ofAuto().allocate(bytes, alignment);
         };
         SegmentAllocator memory = (bytes, alignment) -> {
             memoryBytes += bytes;

@@ -60,7 +60,7 @@ final class Bench {
         this.folder = folder;
         Function<Object[], CompletableFuture<?>> peek = arguments -> completedFuture(ledgers.peek((long) arguments[0]));
         Platform platform = new Platform(
-                UUID.randomUUID(),
+                cluster,
                 standIn(
                         Scheduler.class,
                         new ThreadScheduler(1),
@@ -78,7 +78,7 @@ final class Bench {
                                 "folderOf",
                                 _ -> folder,
                                 "space",
-                                _ -> new Disk.Space(0, 1 << 30, 0),
+                                _ -> new Disk.Space(0, 1 << 30, 0, 0),
                                 "partitionsAtStart",
                                 _ -> Set.of())),
                 () -> Lineup.of(1));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
@@ -166,7 +167,7 @@ class RpcTest {
 
         End(int id) {
             this.id = id;
-            this.rpc = new Rpc(id, fibers, this, 0);
+            this.rpc = new Rpc(id, fibers, this, 0, Limit.LARGE_MESSAGE_BYTES.standard());
         }
 
         void occupyComputeThreadsUntil(CompletableFuture<Void> end) {

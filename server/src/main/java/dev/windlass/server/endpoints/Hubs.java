@@ -2,7 +2,7 @@ package dev.windlass.server.endpoints;
 
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.platform.Scratch;
+import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.read.InputReader;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
@@ -71,12 +71,12 @@ final class Hubs {
         Engine engine = backend.engine();
         try (Engine.Seat _ = Exports.begin(
                         backend, call, LinkCounter.heapBytes(links) + InputReader.heapBytes(backend.settings()));
-                Scratch.Region scratch = backend.services().scratch().open()) {
-            LinkCounter counter = new LinkCounter(links, scratch);
+                Shelf shelf = new Shelf(backend.services().scratch())) {
+            LinkCounter counter = new LinkCounter(links, shelf);
             engine.readInput(window, counter::add);
             return counter.busiest(MAX_LIMIT);
         } catch (UncheckedIOException e) {
-            throw EngineException.unavailable("This node has no scratch space to count in: " + e.getMessage());
+            throw EngineException.unavailable("This node cannot count in its scratch space: " + e.getMessage());
         }
     }
 }

@@ -7,10 +7,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.LinkEnd;
-import dev.windlass.engine.platform.Scratch;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import dev.windlass.engine.loop.Shelf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,7 +26,7 @@ public final class LinkCounter {
     /** A group's ends that are not spilled yet, in arrays that have grown. */
     private static final int BYTES_PER_GROUP = 32 << 10;
 
-    /** Leaves room for the last end, so that nearly every chunk fills whole pages of scratch space. */
+    /** Leaves room for the last end, so that a group's arrays need not grow once more. */
     private static final int SPILL_FROM_BYTES = (16 << 10) - 2 * AccountId.MAX_BYTES;
 
     private static final int COUNT = 1;
@@ -39,17 +36,17 @@ public final class LinkCounter {
     /** How many links name an account. A link from an account to itself counts once. */
     public record Count(AccountId account, long links) {}
 
-    private record Group(Rows latest, List<MemorySegment> spilled) {}
+    private record Group(Rows latest, List<Shelf.Ticket> spilled) {}
 
-    private final Scratch.Region scratch;
+    private final Shelf shelf;
     private final Group[] groups;
 
     /** Unknown to senders, so that no choice of ids fills one group. */
     private final long salt = ThreadLocalRandom.current().nextLong();
 
     /** Prepares to count about so many links. */
-    public LinkCounter(long links, Scratch.Region scratch) {
-        this.scratch = scratch;
+    public LinkCounter(long links, Shelf shelf) {
+        this.shelf = shelf;
         this.groups = new Group[groupsFor(links)];
         Arrays.setAll(groups, _ -> new Group(new Rows(1), new ArrayList<>()));
     }
@@ -78,7 +75,7 @@ public final class LinkCounter {
         PriorityQueue<Count> best = new PriorityQueue<>(BUSIEST_FIRST.reversed());
         for (Group group : groups) {
             KeyedRows counts = new KeyedRows(2);
-            group.spilled().forEach(chunk -> count(Rows.readFrom(bufferOf(chunk)), counts));
+            group.spilled().forEach(ticket -> count(shelf.get(ticket), counts));
             count(group.latest(), counts);
             keepBest(counts, best, limit);
         }
@@ -92,9 +89,7 @@ public final class LinkCounter {
         latest.add(key);
         latest.appendBytes(links.bytes(), end.textOffset(links, row), end.textLength(links, row));
         if (latest.encodedBytes() >= SPILL_FROM_BYTES) {
-            MemorySegment chunk = scratch.allocate((int) latest.encodedBytes());
-            latest.writeTo(bufferOf(chunk));
-            group.spilled().add(chunk);
+            group.spilled().add(shelf.put(latest));
             latest.truncate(0);
         }
     }
@@ -139,9 +134,5 @@ public final class LinkCounter {
 
     private static Count countAt(KeyedRows counts, int slot) {
         return new Count(AccountId.read(counts, slot, 0), counts.get(slot, COUNT));
-    }
-
-    private static ByteBuffer bufferOf(MemorySegment chunk) {
-        return chunk.asByteBuffer().order(ByteOrder.nativeOrder());
     }
 }

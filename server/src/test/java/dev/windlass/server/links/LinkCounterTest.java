@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.link.AccountId;
+import dev.windlass.engine.loop.Shelf;
 import dev.windlass.server.links.LinkCounter.Count;
 import dev.windlass.server.support.MemoryScratch;
 import java.util.Comparator;
@@ -30,7 +31,7 @@ class LinkCounterTest {
             csv.append(String.join(",", ends)).append(",0,card\n");
         }
 
-        LinkCounter counter = new LinkCounter(links, new MemoryScratch());
+        LinkCounter counter = new LinkCounter(links, new Shelf(new MemoryScratch()));
         counter.add(Encoding.CSV.decode(csv.toString().getBytes(UTF_8)).rows());
 
         assertThat(counter.busiest(1_000))

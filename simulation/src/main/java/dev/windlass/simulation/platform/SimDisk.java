@@ -125,7 +125,7 @@ public final class SimDisk {
 
             @Override
             public Space space() {
-                return new Space(machine.node(), machine.freeDiskBytes(), ledgerBytes.getAsLong());
+                return new Space(machine.node(), machine.freeDiskBytes(), ledgerBytes.getAsLong(), bytes());
             }
 
             @Override

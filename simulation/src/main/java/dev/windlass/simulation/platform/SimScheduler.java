@@ -1,6 +1,7 @@
 package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Scheduler;
+import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.World;
 import java.util.SplittableRandom;
@@ -70,7 +71,8 @@ final class SimScheduler implements Scheduler {
     public CompletableFuture<Void> compute(Runnable work) {
         CompletableFuture<Void> done = new CompletableFuture<>();
         if (meter.admits(Operation.COMPUTE, process)) {
-            process.after(computeMicros() * process.machine().jobSlowdown(), () -> {
+            Machine machine = process.machine();
+            process.after(computeMicros() * machine.jobSlowdown() + machine.computeDelayMicros(), () -> {
                 try {
                     work.run();
                     process.after(computeMicros(), () -> done.complete(null));

@@ -1,18 +1,16 @@
 package dev.windlass.simulation.platform;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import dev.windlass.engine.platform.Scratch;
 import dev.windlass.simulation.world.NodeProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.List;
 
-/** One process's scratch space, outside the heap. Closing a region scribbles on it, so that a later use shows. */
+/** One process's scratch space, outside the heap. */
 public final class SimScratch implements Scratch {
-    private static final byte SCRIBBLE = (byte) 0xa5;
-
     private final Meter meter;
     private final NodeProcess process;
     private long bytesInUse;
@@ -32,23 +30,38 @@ public final class SimScratch implements Scratch {
     }
 
     private final class SimRegion implements Region {
-        private final List<MemorySegment> segments = new ArrayList<>();
+        private MemorySegment contents = MemorySegment.NULL;
+        private long end;
 
         @Override
-        public MemorySegment allocate(int bytes) {
+        public long append(byte[] bytes, int length) {
             if (meter.admits(Operation.SCRATCH_ALLOCATE, process)
                     && process.machine().isDiskFull()) {
                 throw new UncheckedIOException(new IOException("No space left on device"));
             }
-            segments.add(Arena.ofAuto().allocate(bytes, Long.BYTES));
-            bytesInUse += bytes;
-            return segments.getLast();
+            if (end + length > contents.byteSize()) {
+                contents = Arena.ofAuto().allocate(2 * (end + length)).copyFrom(contents);
+            }
+            MemorySegment.copy(bytes, 0, contents, JAVA_BYTE, end, length);
+            bytesInUse += length;
+            end += length;
+            return end - length;
+        }
+
+        @Override
+        public byte[] read(long position, int length) {
+            byte[] bytes = contents.asSlice(position, length).toArray(JAVA_BYTE);
+            if (process.machine().damagesScratchRead()) {
+                bytes[length - 1] ^= 1;
+            }
+            return bytes;
         }
 
         @Override
         public void close() {
-            segments.forEach(segment -> bytesInUse -= segment.fill(SCRIBBLE).byteSize());
-            segments.clear();
+            bytesInUse -= end;
+            contents = MemorySegment.NULL;
+            end = 0;
         }
     }
 }

@@ -202,6 +202,7 @@ final class Nemesis {
             }
             case HARMED_FILES -> {
                 harmFiles(node);
+                machine.damageScratchReadAfter(world.random().nextInt(20));
                 yield () -> harmFiles(node);
             }
             case SEAL_LEDGERS -> {

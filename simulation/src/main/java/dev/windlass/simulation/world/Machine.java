@@ -19,7 +19,9 @@ public final class Machine {
     private long clockErrorMillis;
     private int slowdown = 1;
     private int jobSlowdown = 1;
+    private long computeDelayMicros;
     private boolean diskFull;
+    private long soundScratchReads = Long.MAX_VALUE;
     private long diskBytes = UNLIMITED;
     private LongSupplier usedDiskBytes = () -> 0;
 
@@ -93,6 +95,15 @@ public final class Machine {
         jobSlowdown = factor;
     }
 
+    public long computeDelayMicros() {
+        return computeDelayMicros;
+    }
+
+    /** Makes every piece of work on a compute thread take that much longer, as if there were far more data. */
+    public void setComputeDelayMillis(long millis) {
+        computeDelayMicros = 1_000 * millis;
+    }
+
     public void setSlowdown(int factor) {
         slowdown = factor;
     }
@@ -109,6 +120,16 @@ public final class Machine {
     public void limitDisk(long bytes, LongSupplier usedBytes) {
         diskBytes = bytes;
         usedDiskBytes = usedBytes;
+    }
+
+    /** Has one read of scratch space return a wrong bit, after that many sound ones. */
+    public void damageScratchReadAfter(int soundReads) {
+        soundScratchReads = soundReads;
+    }
+
+    /** Counts a read of scratch space, and tells whether it is that one. */
+    public boolean damagesScratchRead() {
+        return soundScratchReads-- == 0;
     }
 
     public void setDiskFull(boolean full) {

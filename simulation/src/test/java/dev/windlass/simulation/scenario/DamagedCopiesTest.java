@@ -19,6 +19,7 @@ class DamagedCopiesTest {
     private static final int ARCHIVE_READS = 20;
 
     private final Scenario s = new Scenario(1);
+    private Tuning.Standbys standbys = Tuning.Standbys.IN_MEMORY;
 
     @ParameterizedTest
     @EnumSource(names = {"FLIPPED", "ZEROED", "TORN"})
@@ -71,10 +72,32 @@ class DamagedCopiesTest {
         });
     }
 
+    /** Without standbys the partitions have nowhere to go, and are restored again and again where they are. */
+    @ParameterizedTest
+    @EnumSource(names = {"IN_MEMORY", "NONE"})
+    void aDiskThatDamagesEverythingCostsFewPlans(Tuning.Standbys standbys) {
+        this.standbys = standbys;
+        run(() -> {
+            long epoch = s.clients.status().epoch();
+            long end = s.world.millis() + 60_000;
+            s.world.start(() -> {
+                while (s.world.millis() < end) {
+                    harm(SimDisk.Harm.ZEROED);
+                    s.world.sleep(20);
+                }
+            });
+            while (s.world.millis() < end) {
+                var _ = s.clients.reader().results(0, 1);
+                s.world.sleep(250);
+            }
+            assertThat(s.clients.status().epoch() - epoch).isLessThan(20);
+        });
+    }
+
     private void run(Runnable script) {
         s.partitions = PARTITIONS_PER_NODE * s.nodes;
         s.workload = new Relay(400, 1);
-        s.tuning = s.tuning.withSegmentBytes(2 << 10).withStandbys(Tuning.Standbys.IN_MEMORY);
+        s.tuning = s.tuning.withSegmentBytes(2 << 10).withStandbys(standbys);
         s.run(() -> {
             for (int window = 0; window < WINDOWS; window++) {
                 s.submit(window, 200);

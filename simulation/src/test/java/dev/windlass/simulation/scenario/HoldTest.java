@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.WindowSummary;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,27 @@ class HoldTest {
 
             s.world.sleep(7_000);
             assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @Test
+    void aNodeRestartsInItsTurnWithinSecondsWhileAWindowIsHeld() {
+        holdingFrom(_ -> {
+            s.world.sleep(5_000);
+            int node = (s.clients.status().coordinator() + 1) % s.nodes;
+            long start = s.world.millis();
+            CompletableFuture<Void> handedOver = new CompletableFuture<>();
+            s.cluster.process(node).start(() -> {
+                s.cluster.engine(node).handOver(Duration.ofMinutes(1));
+                handedOver.complete(null);
+            });
+            s.await("hand over", handedOver::isDone);
+            s.crash(s.cluster.process(node), 1_000);
+            s.world.sleep(2_000);
+            s.clients.awaitHealth();
+            s.await("take back", () -> s.clients.status().nodes().get(node).partitions() > 0);
+
+            assertThat(s.world.millis() - start).isLessThan(10_000);
         });
     }
 

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.Limit;
+import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -74,6 +79,38 @@ class LargeClusterTest {
                     .startsWith(40, 25, 40)
                     .hasSizeLessThanOrEqualTo(4)
                     .endsWith(40);
+        });
+    }
+
+    /** Fewer journals may be opened at once than there are nodes, as in a cluster of a thousand. Each node has four. */
+    @Test
+    void aStartOfAllNodesLetsThemOpenTheirJournalsInTurn() {
+        int limit = 4;
+        Scenario s = new Scenario(1);
+        s.nodes = 12;
+        s.partitions = 24;
+        s.tuning = s.tuning.withLimit(Limit.JOURNALS_OPENED_AT_ONCE, limit);
+        s.run(() -> {
+            s.submit(0, 100);
+            s.clients.publish(0);
+            Map<Integer, Integer> sealsByNode = new HashMap<>();
+            int[] mostNodesOpening = {0};
+            s.meter().set((operation, process) -> {
+                if (operation == Operation.LEDGER_SEAL) {
+                    sealsByNode.merge(process.node(), 1, Integer::sum);
+                    long opening = sealsByNode.values().stream()
+                            .filter(seals -> seals < 4)
+                            .count();
+                    mostNodesOpening[0] = Math.max(mostNodesOpening[0], (int) opening);
+                }
+                return false;
+            });
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
+            s.clients.awaitHealth();
+
+            assertThat(sealsByNode.values()).hasSize(s.nodes).containsOnly(4);
+            assertThat(mostNodesOpening[0]).isLessThanOrEqualTo(limit);
+            s.clients.verify(1);
         });
     }
 

@@ -11,6 +11,7 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.function.UnaryOperator;
@@ -31,6 +32,9 @@ final class Probe {
 
     /** Runs before every call into the job: of its loops, transforms, combiners, aggregates and queries. */
     Runnable anyCall = () -> {};
+
+    /** Has the loops go on after a failure of the disk in one of their calls, as a careless job would. */
+    boolean swallowsFailures;
 
     /** Replaces what a query answers. */
     UnaryOperator<Rows> answer = rows -> rows;
@@ -79,6 +83,16 @@ final class Probe {
         return new JobPlan.Stage(transform, factory, stage.incremental(), stage.stateUse());
     }
 
+    private void call(Runnable loopCode) {
+        try {
+            loopCode.run();
+        } catch (UncheckedIOException e) {
+            if (!swallowsFailures) {
+                throw e;
+            }
+        }
+    }
+
     private Loop probed(int stage, LoopContext context, Loop loop) {
         Place place = new Place(stage, context.window(), context.pass(), context.partition());
         return new Loop() {
@@ -93,21 +107,21 @@ final class Probe {
             public void entry(Superstep step) {
                 anyCall.run();
                 superstep.before(place, step);
-                loop.entry(step);
+                call(() -> loop.entry(step));
             }
 
             @Override
             public void step(Superstep step) {
                 anyCall.run();
                 superstep.before(place, step);
-                loop.step(step);
+                call(() -> loop.step(step));
             }
 
             @Override
             public void finish(Finish last) {
                 anyCall.run();
                 finish.before(place, last);
-                loop.finish(last);
+                call(() -> loop.finish(last));
             }
         };
     }

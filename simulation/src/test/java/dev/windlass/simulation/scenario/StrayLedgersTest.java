@@ -7,6 +7,7 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Journal;
+import dev.windlass.engine.log.OpeningLimit;
 import dev.windlass.engine.log.Span;
 import dev.windlass.engine.log.Storage;
 import dev.windlass.engine.platform.Platform;
@@ -164,7 +165,15 @@ class StrayLedgersTest {
                     4 << 20);
             fibers.spawn(() -> {
                 Journal journal = fibers.retry(
-                        () -> Journal.open(storage, "journal", epoch, fibers.newScope(), () -> {}), _ -> {});
+                        () -> Journal.open(
+                                storage,
+                                "journal",
+                                epoch,
+                                new OpeningLimit(fibers, 1),
+                                false,
+                                fibers.newScope(),
+                                () -> {}),
+                        _ -> {});
                 try {
                     use.accept(fibers, journal);
                 } catch (EngineException e) {

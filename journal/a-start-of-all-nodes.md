@@ -1,0 +1,56 @@
+# A start of all nodes
+
+## Problem
+
+At 2.1 billion accounts on 25 machines, a start of all nodes took 133 s where the loading alone needs under 30. Nodes that were still loading were dropped as
+slow, their partitions made the next nodes load and look slow, and writes were refused on a disk forecast of 98% that soon fell to 72%. Thirty partitions had
+been without a standby for four minutes by then, so one of them had to be replayed from its journal.
+
+## The cascade in the simulation
+
+`StartOfAllTest` makes a machine look slow for as long as it restores, and two of nine take four times as long as the rest. On the old code the first plan was
+followed by three more: the two were dropped, then the node that took over from them, and so on.
+
+Our first model multiplied the random time of each step. One step in 200 is fifty times longer, so now and then a node really took ten times as long as its
+peers, and was rightly dropped. The model now adds a fixed time.
+
+| Option | Verdict |
+|---|---|
+| Never drop a node that restores | A node with a dying disk would hold up every window. |
+| Excuse it for as long as its bytes would take at 5 MB a second | Kept. It is all that is known when one node restores alone. It leaves out the input, a cold JVM and a wait for the voters, so it did not end the cascade in the test. |
+| Also excuse it until it is far slower than most owners were | Added. It compares the cure with the wait by what has just been measured, and needs no new constant. |
+
+## The forecast
+
+A disk's size was reckoned as what the node knew of its files, plus the free space. A new process knows nothing of its copies until it has read them, so the disk
+seemed to have shrunk by that much. The size of `copies/` is now measured like that of the ledgers. The memory forecast of 109% was no error: the survivors really
+had ten partitions each, and it goes with the drops.
+
+## Opening journals
+
+A sleep of 15 ms for each partition past 128 protected the voters. It cost 22 s at 200 nodes however fast the voters were, and protected nothing once they were slower.
+
+| Option | Verdict |
+|---|---|
+| One open at a time on each node | Enough up to a few hundred nodes. At 1,000 we reckon each call would wait 0.8 s, which is most of the coordinator's lease. |
+| That, and a rest after each open in proportion to its time | Paces itself, but the first wave is still one call from every node. |
+| A share of 256 for each node, and turns from the coordinator where that is less than one | Built. A failover is far below the bound, and waits for nothing. |
+
+The state's journals go first, because reads need nothing else. We have not measured this on hundreds of machines.
+
+## Loading before fencing
+
+A node has twice as many copies as it will own, and memory for little more than its own. So it has to guess before the first plan. The stored plan would tell, but
+only once the voters are up, and it does not name standbys. An empty file in the folder of each standby says the same from the first moment. A node reports those
+copies as warmer than the rest, so its guess is also what the plan picks.
+
+## Standbys that did not come back
+
+There were two causes. No standby was made while any handover was pending, and the handovers to an empty disk took minutes. And a standby on a disk without room stayed
+there for ever, reported as catching up. The first now only spares the partitions that are moving. For the second a node says that it has no room. The coordinator
+could work that out from the free space, but a copy that is half made has used some of it, and would be moved again and again.
+
+## A restart while a window is held
+
+A handover waited for a moment just after a commit, or for 30 s. A held window has no commit, so each node waited 30 s to leave and 30 s to return. A window that is due
+and held now counts as such a moment. A hold on a window that is not yet due does not, since a Kafka source always has one.

@@ -1,0 +1,47 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.simulation.workload.Sums;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Messages that scratch space damages cost an attempt, whoever meets them, and are nobody's fault but the disk's. */
+class DamagedScratchTest {
+    private static final int WINDOWS = 30;
+
+    /** The damage comes later in each window, so that it meets the job's calls, the first frames and the later ones. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageStopsNoNodeIsNotBlamedOnTheJobAndChangesNoResult(boolean jobSwallowsFailures) {
+        Scenario s = scenario();
+        s.probe.swallowsFailures = jobSwallowsFailures;
+        s.run(() -> {
+            for (int window = 0; window < WINDOWS; window++) {
+                s.cluster.process(1).machine().damageScratchReadAfter(window);
+                publish(s, window);
+            }
+            s.clients.verify(WINDOWS);
+        });
+    }
+
+    private static Scenario scenario() {
+        Scenario s = new Scenario(1);
+        s.nodes = 3;
+        s.partitions = 6;
+        s.workload = new Sums(200, 3, 4, false);
+        s.tuning = s.tuning.withBufferBytes(1);
+        return s;
+    }
+
+    private static void publish(Scenario s, long window) {
+        long epoch = s.clients.status().epoch();
+        s.submit(window, 300);
+        s.close(window);
+        s.await("publish window " + window, () -> {
+            assertThat(s.clients.status().jobFailure()).isEmpty();
+            return Long.valueOf(window).equals(s.clients.status().published());
+        });
+        assertThat(s.clients.status().epoch()).isGreaterThan(epoch);
+    }
+}
