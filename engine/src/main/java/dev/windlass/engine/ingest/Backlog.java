@@ -125,20 +125,29 @@ public final class Backlog {
         return input == null || input.released <= mark.records();
     }
 
-    /** Adds to a pass's input as far as there is room, unless the next rows have been released. */
-    public void fill(PassInput pass, PassSize size) {
+    /**
+     * Adds to a pass's input as far as there is room, unless the next rows have been released. If the shelf turns out to be
+     * damaged, it releases the whole window, which the journal still has, and returns false.
+     */
+    public boolean fill(PassInput pass, PassSize size) {
         WindowInput input = windows.get(pass.end().window());
         if (input == null || !holdsAllAfter(pass.end())) {
-            return;
+            return true;
         }
         List<HeldPart> entries = input.entries;
         int next = Bisection.first(
                 entries.size(),
                 index -> entries.get(index).position() >= pass.end().position());
-        for (HeldPart entry : entries.subList(next, entries.size())) {
-            if (!pass.offer(entry.position(), entry.records(), entry.rowBytes(), entry.rows(), size)) {
-                return;
+        try {
+            for (HeldPart entry : entries.subList(next, entries.size())) {
+                if (!pass.offer(entry.position(), entry.records(), entry.rowBytes(), entry.rows(), size)) {
+                    break;
+                }
             }
+            return true;
+        } catch (UncheckedIOException _) {
+            releaseWhile(input, _ -> true);
+            return false;
         }
     }
 

@@ -122,7 +122,9 @@ public final class InputLog implements AutoCloseable {
                 return !backlog.holdsAllAfter(pass.end());
             });
         }
-        backlog.fill(pass, size);
+        if (!backlog.fill(pass, size)) {
+            fill(pass, size);
+        }
     }
 
     /** Returns the verdict on a submission once it is durable. */

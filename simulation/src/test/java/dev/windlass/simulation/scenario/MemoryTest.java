@@ -72,6 +72,20 @@ class MemoryTest {
     }
 
     @Test
+    void waitingInputThatScratchSpaceDamagesIsReadFromItsJournal() {
+        s.workload = new Components(ComponentsJob.DEFAULT, 500);
+        s.run(() -> {
+            IntStream.range(0, 150).forEach(_ -> s.submit(1, 2_000));
+            restartWithHeap(HEAP_BYTES);
+            assertThat(s.cluster.scratchBytes()).isGreaterThan(HEAP_BYTES);
+
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().damageScratchReadAfter(0));
+
+            s.clients.verify(1);
+        });
+    }
+
+    @Test
     void aJobWhoseLoopOutgrowsTheHeapFailsItsWindowAndGoesOnWithMore() {
         s.workload = new Sums(200_000, 3, 30, false);
         s.run(() -> {
