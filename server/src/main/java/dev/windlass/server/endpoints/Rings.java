@@ -45,7 +45,8 @@ record Rings(Backend backend) {
         Optional<Cursor> cursor = call.parameter("cursor", Cursor::parse);
         long window = cursor.map(page -> page.requireWindow(backend.windowInQuery(call)))
                 .orElseGet(() -> backend.windowFor(call));
-        call.room().expect((long) limit * Accounts.BYTES_PER_RESULT);
+        // The answers that bring the members are counted besides, as they arrive.
+        call.room().take((long) limit * AccountId.MAX_BYTES);
         RingReader reader = backend.ringReader(window);
         RingReader.Members page = Problem.onBadInput(() -> reader.members(
                         account, limit, cursor.map(Cursor::position).orElse(null)))

@@ -114,6 +114,8 @@ public final class Call {
     private void readJson(byte[] body, Map<String, Consumer<JsonParser>> readers) {
         room.take((long) VALUES_PER_JSON_BYTE * body.length
                 + Math.min((long) SHORT_VALUES_PER_JSON_BYTE * body.length, MAX_SHORT_VALUE_BYTES));
+        // The audit log has the body until the call ends.
+        room.keep(room.account().sizeOfArray(body.length));
         visit.onJsonBody(body);
         UnknownNames unknown = new UnknownNames("field", readers.keySet());
         try {

@@ -29,7 +29,7 @@ public final class CallRoom implements AutoCloseable {
     private final Reservation reservation;
     private final CallMemory memory;
     private final Runnable onDelay;
-    private final int ownBytes;
+    private long ownBytes;
     private long waitedNanos;
     private boolean delayed;
 
@@ -66,6 +66,11 @@ public final class CallRoom implements AutoCloseable {
         memory.give(memory.heldBytes());
         take(ownBytes + bytes);
         reservation.resize(memory.heldBytes());
+    }
+
+    /** Has {@link #holdOnly} go on counting bytes that have been taken. */
+    void keep(long bytes) {
+        ownBytes += bytes;
     }
 
     CallMemory memory() {
