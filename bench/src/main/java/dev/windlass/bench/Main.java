@@ -4,6 +4,7 @@ import dev.windlass.bench.check.WrongAnswer;
 import dev.windlass.bench.command.ExportCommand;
 import dev.windlass.bench.command.FileCommands;
 import dev.windlass.bench.command.KafkaCommand;
+import dev.windlass.bench.command.LookupsCommand;
 import dev.windlass.bench.command.ManualCommand;
 import dev.windlass.bench.command.PreloadCommand;
 import dev.windlass.bench.command.ReadsCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.TypeConversionException;
             ManualCommand.class,
             WallCommand.class,
             ReadsCommand.class,
+            LookupsCommand.class,
             FileCommands.Ingest.class,
             FileCommands.Replay.class,
             FileCommands.Components.class,

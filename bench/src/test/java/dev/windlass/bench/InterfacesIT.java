@@ -32,6 +32,17 @@ class InterfacesIT {
     }
 
     @Test
+    void lookupsOverManyConnectionsAreExactWhileWindowsRun() throws Exception {
+        String report = Bench.run(
+                scratch,
+                "lookups --nodes 3 --preload 5000 --windows 500 --window 1s --links 5000 --rates 2000 --connections 60");
+
+        assertThat(report)
+                .containsPattern("exact \\(lookups\\): \\d{3,} lookups")
+                .contains("2,000 a second: ");
+    }
+
+    @Test
     void aFileSentByTheIngestCommandIsExact() throws Exception {
         String report = Bench.run(scratch, "ingest --nodes 1 --preload 5000 --windows 3 --links 5000");
 

@@ -49,7 +49,8 @@ public final class Audit {
                                 : 0;
                         judgeCounts(counts, links, oracle);
                     }
-                    case Claim.Account account -> judgeAccount(account, oracle);
+                    case Claim.Account account -> judgeAccount(account, account.lookup(), oracle);
+                    case Claim.Accounts accounts -> judgeAccounts(accounts, oracle);
                     case Claim.Members members -> rings.judge(members);
                     case Claim.Top top -> rings.judge(top);
                     case Claim.Path path -> rings.judge(path);
@@ -82,8 +83,16 @@ public final class Audit {
         expect(claim, "number of components", oracle.components(), summary.components());
     }
 
-    private void judgeAccount(Claim.Account claim, Oracle oracle) {
-        Lookup lookup = claim.lookup();
+    private void judgeAccounts(Claim.Accounts claim, Oracle oracle) {
+        long[] answers = claim.answers();
+        for (int at = 0; at < answers.length; at += Claim.Accounts.FIELDS) {
+            long size = answers[at + 2];
+            String label = size == 0 ? null : plan.spelling().spell(answers[at + 1]);
+            judgeAccount(claim, new Lookup(claim.window(), plan.spelling().spell(answers[at]), label, size), oracle);
+        }
+    }
+
+    private void judgeAccount(Claim claim, Lookup lookup, Oracle oracle) {
         long id = plan.spelling().parse(lookup.account());
         long size = oracle.size(id);
         String label = size == 0 ? null : plan.spelling().spell(oracle.label(id));
@@ -108,7 +117,13 @@ public final class Audit {
 
     private String describe(List<Claim> claims) {
         long counts = claims.stream().filter(Claim.Counts.class::isInstance).count();
-        long lookups = claims.stream().filter(Claim.Account.class::isInstance).count();
+        long lookups = claims.stream()
+                .mapToLong(claim -> switch (claim) {
+                    case Claim.Account _ -> 1;
+                    case Claim.Accounts many -> many.answers().length / Claim.Accounts.FIELDS;
+                    default -> 0;
+                })
+                .sum();
         List<Long> exported = claims.stream()
                 .filter(Claim.Labels.class::isInstance)
                 .map(Claim::window)
@@ -120,7 +135,10 @@ public final class Audit {
         if (lookups > 0) {
             parts.add(lookups + " lookups");
         }
-        long ringReads = claims.size() - counts - lookups - exported.size();
+        long ringReads = claims.stream()
+                .filter(claim ->
+                        claim instanceof Claim.Members || claim instanceof Claim.Top || claim instanceof Claim.Path)
+                .count();
         if (ringReads > 0) {
             parts.add(ringReads + " pages of members, rankings and paths");
         }

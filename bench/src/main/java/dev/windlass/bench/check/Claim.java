@@ -25,6 +25,11 @@ public sealed interface Claim {
         }
     }
 
+    /** Many accounts, as an id, a label and a size each. One that is not seen has size 0, and no label. */
+    record Accounts(String source, long window, long[] answers) implements Claim {
+        static final int FIELDS = 3;
+    }
+
     /** The first page of the members of an account's component. */
     record Members(String source, long window, String account, int limit, WindowReader.Members page) implements Claim {}
 

@@ -149,7 +149,7 @@ public record ClusterClient(Nodes nodes) {
         return lookups;
     }
 
-    private static Lookup lookup(JsonNode reply, JsonNode result, String account) {
+    static Lookup lookup(JsonNode reply, JsonNode result, String account) {
         if (!result.required("account").asString().equals(account)) {
             throw new RequestFailure("a lookup of " + account + " gave " + result);
         }

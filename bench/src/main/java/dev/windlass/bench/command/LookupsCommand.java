@@ -1,0 +1,45 @@
+package dev.windlass.bench.command;
+
+import static dev.windlass.bench.command.TrafficOptions.require;
+
+import dev.windlass.bench.run.LookupsBenchmark;
+import dev.windlass.bench.run.Run;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongFunction;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code windlass bench lookups}. */
+@Command(
+        name = "lookups",
+        description = "Times single lookups at each of some --rates, after a --preload and while --links arrive in"
+                + " each --window. The ingest stops with the lookups, and must not need more than --windows.")
+public final class LookupsCommand extends ManualClockCommand {
+    @Option(
+            names = "--rates",
+            paramLabel = "N",
+            split = ",",
+            defaultValue = "5000,20000,50000",
+            description = "Lookups a second, in one step after another.")
+    List<Integer> rates = List.of();
+
+    @Option(names = "--step-windows", paramLabel = "N", description = "The length of each step.")
+    int stepWindows = 3;
+
+    @Option(names = "--connections", paramLabel = "N", description = "Connections to all nodes together.")
+    int connections = 500;
+
+    @Override
+    void execute(LongFunction<Run> runs) throws InterruptedException {
+        require(
+                traffic.preload > 0
+                        && stepWindows > 0
+                        && connections > 0
+                        && rates.stream().allMatch(rate -> rate > 0),
+                "--preload, --rates, --step-windows and --connections must be above 0");
+        Duration step = traffic.window.multipliedBy(stepWindows);
+        new LookupsBenchmark(runs.apply(prepareWallClock(runs.apply(0))), traffic.preload)
+                .run(rates, step, connections);
+    }
+}

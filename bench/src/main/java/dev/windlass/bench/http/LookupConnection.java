@@ -1,0 +1,139 @@
+package dev.windlass.bench.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.client.Login;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslHandler;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.security.NoSuchAlgorithmException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * One HTTP/1.1 connection that looks up one account at a time. The JDK's client takes several times as much processor time for a
+ * lookup as a node does. All methods but {@link #open} are for the connection's event loop.
+ */
+public final class LookupConnection {
+    private static final int MAX_REPLY_BYTES = 64 << 10;
+
+    private final URI node;
+    private final String endOfRequest;
+    private final Listener listener;
+    private final ChannelFuture connecting;
+    private String account = "";
+
+    /** Is told how each lookup ends. */
+    public interface Listener {
+        void onAnswer(LookupConnection connection, Lookup answer);
+
+        /** The node has answered 429 or 503. */
+        void onRefusal(LookupConnection connection);
+
+        void onFailure(RequestFailure failure);
+    }
+
+    private LookupConnection(URI node, Login login, EventLoop thread, Listener listener) {
+        this.node = node;
+        this.listener = listener;
+        this.endOfRequest = " HTTP/1.1\r\nHost: " + node.getAuthority()
+                + (login.token() == null ? "" : "\r\nAuthorization: Bearer " + login.token()) + "\r\n\r\n";
+        this.connecting = new Bootstrap()
+                .group(thread)
+                .channel(NioSocketChannel.class)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) throws NoSuchAlgorithmException {
+                        if (node.getScheme().equals("https")) {
+                            channel.pipeline().addLast(new SslHandler(tlsEngine(node, login.tls())));
+                        }
+                        channel.pipeline()
+                                .addLast(
+                                        new HttpResponseDecoder(),
+                                        new HttpObjectAggregator(MAX_REPLY_BYTES),
+                                        new Replies());
+                    }
+                })
+                .connect(node.getHost(), node.getPort());
+    }
+
+    /** Returns once the connection is made. It ends with its thread. */
+    public static LookupConnection open(URI node, Login login, EventLoop thread, Listener listener)
+            throws InterruptedException {
+        LookupConnection connection = new LookupConnection(node, login, thread, listener);
+        if (!connection.connecting.await().isSuccess()) {
+            throw new RequestFailure("cannot connect to " + node + ": " + connection.connecting.cause());
+        }
+        return connection;
+    }
+
+    /** Asks for an account in the latest window. The previous lookup must have ended. */
+    public void lookUp(String next) {
+        account = next;
+        Channel channel = connecting.channel();
+        byte[] request = ("GET /v1/accounts/" + URLEncoder.encode(next, UTF_8) + endOfRequest).getBytes(UTF_8);
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(request), channel.voidPromise());
+    }
+
+    private static SSLEngine tlsEngine(URI node, @Nullable SSLContext trust) throws NoSuchAlgorithmException {
+        SSLEngine engine =
+                (trust == null ? SSLContext.getDefault() : trust).createSSLEngine(node.getHost(), node.getPort());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        return engine;
+    }
+
+    private final class Replies extends SimpleChannelInboundHandler<FullHttpResponse> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse reply) {
+            int status = reply.status().code();
+            if (status == 429 || status == 503) {
+                listener.onRefusal(LookupConnection.this);
+                return;
+            }
+            JsonNode body = JsonMapper.shared().readTree(ByteBufUtil.getBytes(reply.content()));
+            if (status == 200) {
+                listener.onAnswer(LookupConnection.this, ClusterClient.lookup(body, body, account));
+            } else if (status == 404 && body.has("window")) {
+                listener.onAnswer(
+                        LookupConnection.this,
+                        new Lookup(body.required("window").asLong(), account, null, 0));
+            } else {
+                fail("gave " + status + " " + body);
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            fail("had its connection closed");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            fail("failed: " + cause);
+        }
+
+        private void fail(String how) {
+            listener.onFailure(new RequestFailure("a lookup of " + account + " on " + node + " " + how));
+        }
+    }
+}

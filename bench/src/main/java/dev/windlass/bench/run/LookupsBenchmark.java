@@ -1,0 +1,100 @@
+package dev.windlass.bench.run;
+
+import dev.windlass.bench.check.Audit;
+import dev.windlass.bench.check.LookupLog;
+import dev.windlass.bench.http.RequestFailure;
+import dev.windlass.bench.load.LookupLoad;
+import dev.windlass.bench.load.Plan;
+import dev.windlass.bench.load.Sender;
+import dev.windlass.bench.load.Share;
+import dev.windlass.bench.load.Tasks;
+import dev.windlass.traffic.Link;
+import dev.windlass.traffic.Scramble;
+import dev.windlass.traffic.TrafficWindow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Times single lookups at one rate after another, while ingest runs. */
+public final class LookupsBenchmark {
+    private final Run run;
+    private final Plan plan;
+    private final long preloaded;
+    private final List<String> figures = new ArrayList<>();
+
+    public LookupsBenchmark(Run run, long preloaded) {
+        this.run = run;
+        this.plan = run.plan();
+        this.preloaded = preloaded;
+    }
+
+    /** The first step has the last rate and only warms up. The second has no lookups, and shows what ingest alone costs. */
+    public void run(List<Integer> rates, Duration step, int connections) throws InterruptedException {
+        Sender sender = new Sender(run.cluster());
+        LookupLog log = new LookupLog(plan.spelling());
+        try (Tasks ingest = new Tasks(1);
+                LookupLoad load = new LookupLoad(this::account, log::add)) {
+            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO));
+            run.cluster().awaitWindow(plan.measured().getFirst().number());
+            load.connect(run.target().urls(), run.target().login(), connections);
+            var _ = load.run(rates.getLast(), step);
+            Usage start = Usage.soFar(run.target());
+            var _ = load.run(0, step);
+            Usage ofIngest = Usage.soFar(run.target()).minus(start);
+            for (int rate : rates) {
+                Usage before = Usage.soFar(run.target());
+                LookupLoad.Outcome outcome = load.run(rate, step);
+                note(
+                        rate,
+                        step,
+                        outcome,
+                        Usage.soFar(run.target()).minus(before).minus(ofIngest));
+            }
+            ingest.throwAnyFailure();
+            if (System.currentTimeMillis() > plan.endMs(plan.measured().getLast())) {
+                throw new RequestFailure("the ingest ended before the lookups did: raise --windows");
+            }
+        }
+        run.progress().println("checking the answers");
+        Audit audit = new Audit(plan);
+        log.fileWith(audit, "lookups");
+        run.out().println(audit.judge());
+        run.out().println(sender.report());
+        figures.forEach(run.out()::println);
+    }
+
+    /** Half are any of the preload. The others are ends of the links that are being sent, so some are very busy and some unseen. */
+    private String account(long number) {
+        long bits = Scramble.draw(preloaded, number);
+        if (number % 2 == 0) {
+            return plan.account(Scramble.below(bits, preloaded));
+        }
+        long sinceStartMs =
+                System.currentTimeMillis() - plan.startMs(plan.measured().getFirst());
+        TrafficWindow sent = plan.measured()
+                .get(Math.clamp(
+                        sinceStartMs / plan.windowMs(), 0, plan.measured().size() - 1))
+                .traffic();
+        long link = sent.link((int) Scramble.below(bits, sent.links()));
+        return plan.account(number % 4 == 1 ? Link.src(link) : Link.dst(link));
+    }
+
+    private void note(int rate, Duration step, LookupLoad.Outcome outcome, Usage beyondIngest) {
+        long answered = outcome.latencies().count();
+        String cost = run.target().pids().isEmpty()
+                ? ""
+                : String.format(Locale.ROOT, "%.0f in the nodes and ", 1e6 * beyondIngest.nodesSeconds() / answered);
+        figures.add(String.format(
+                Locale.ROOT,
+                "%,d a second: %,.0f answered, %s, %,d refusals; microseconds of CPU for each: %s%.0f in the client; %s",
+                rate,
+                answered * 1e3 / step.toMillis(),
+                outcome.latencies(),
+                outcome.refusals(),
+                cost,
+                1e6 * beyondIngest.clientSeconds() / answered,
+                Machine.load()));
+        run.progress().println("not yet checked: " + figures.getLast());
+    }
+}
