@@ -37,6 +37,25 @@ public record ClusterStatus(
         return new ClusterStatus(false, false, null, null, clock, null, epoch, 0, cause, Reserves.UNKNOWN, nodes, "");
     }
 
+    /** Returns this status with another window as the latest published one. */
+    ClusterStatus showing(@Nullable Long latest) {
+        return new ClusterStatus(
+                ready,
+                fullyReplicated,
+                latest,
+                latest != null && firstOpenWindow != null && firstOpenWindow <= latest
+                        ? Long.valueOf(latest + 1)
+                        : firstOpenWindow,
+                clock,
+                coordinator,
+                epoch,
+                backlogBytes,
+                blockedBy,
+                reserves,
+                nodes,
+                jobFailure);
+    }
+
     /**
      * What the cluster has in hand for growth and for a failure.
      *

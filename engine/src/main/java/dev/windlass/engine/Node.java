@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -39,7 +40,7 @@ public final class Node implements Engine {
         this.fibers = context.fibers();
         this.worker = new Worker(context);
         this.gateway = new Gateway(context, worker.admission());
-        this.reads = new Reads(context, worker::queriesOf);
+        this.reads = new Reads(context, worker.copies());
         this.seats = new ExportSeats(context);
         this.backups = new Backups(context, reads);
     }
@@ -48,7 +49,7 @@ public final class Node implements Engine {
     public static Node start(int id, EngineSettings settings, Tuning tuning, JobPlan job, Platform platform) {
         NodeContext context = NodeContext.create(id, settings, tuning, job, platform);
         Node node = new Node(context);
-        Election.join(context);
+        Election.join(context, node.reads::noteStored);
         context.rpc().listen();
         return node;
     }
@@ -108,7 +109,7 @@ public final class Node implements Engine {
     @Override
     public OptionalLong latestWindow() {
         turnAwayIfSlow();
-        long latest = fibers.enter(reads::latestWindow);
+        long latest = fibers.join(reads.latestWindow());
         return latest == CarriedState.NO_WINDOW ? OptionalLong.empty() : OptionalLong.of(latest);
     }
 
@@ -161,11 +162,25 @@ public final class Node implements Engine {
     public ClusterStatus status() {
         return fibers.enter(() -> {
             try {
-                return context.router().callCoordinator(new CoordinatorCalls.ReadStatus(), STATUS_PATIENCE_MILLIS);
+                return confirmed(
+                        context.router().callCoordinator(new CoordinatorCalls.ReadStatus(), STATUS_PATIENCE_MILLIS));
             } catch (EngineException e) {
                 return statusWithoutCoordinator(String.valueOf(e.getMessage()));
             }
         });
+    }
+
+    /** A status shows a window like any other read, and a coordinator that has just been replaced may name an earlier one. */
+    private ClusterStatus confirmed(ClusterStatus told) {
+        if (told.coordinator() == null) {
+            return told;
+        }
+        CompletableFuture<Long> latest = reads.latestWindow();
+        if (!fibers.awaitDone(latest, STATUS_PATIENCE_MILLIS) || latest.isCompletedExceptionally()) {
+            return ClusterStatus.unsure(
+                    told.clock(), told.epoch(), "This node cannot reach a majority of the voters", told.nodes());
+        }
+        return told.showing(latest.join() == CarriedState.NO_WINDOW ? null : latest.join());
     }
 
     private void turnAwayIfSlow() {

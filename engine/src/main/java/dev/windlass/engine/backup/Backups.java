@@ -27,8 +27,7 @@ public final class Backups {
 
     /** Describes a window that is published and still kept. */
     public Head head(long window) {
-        Commit commit =
-                node.fibers().enter(() -> node.router().callCoordinator(new CoordinatorCalls.ReadCommit(window)));
+        Commit commit = node.fibers().enter(() -> reads.commit(window));
         return new Head(
                 shape(),
                 new Commit(
@@ -45,8 +44,8 @@ public final class Backups {
 
     /** Reads the page at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
     public Page page(long window, int partition, long position) {
-        var _ = reads.open(window);
         return node.fibers().enter(() -> {
+            reads.requireOwnersReadable(window, node.settings().keptWindows());
             var request = new BackupCalls.ReadPage(node.view().plan().epoch(), partition, window, position);
             return node.router().callOwner(partition, request);
         });

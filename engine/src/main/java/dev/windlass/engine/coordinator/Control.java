@@ -7,6 +7,7 @@ import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.protocol.Voters;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.wire.StoredFormat;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastWithInput the latest published window that had input, however long ago it expired
  * @param underway the work that every partition has stored, and that is not published
  * @param origin the backup that the cluster starts from, if any
+ * @param voters those that readers ask, unless the record is the first or of an earlier release
  */
 record Control(
         long term,
@@ -33,7 +35,8 @@ record Control(
         long lastWithInput,
         Underway underway,
         Holds holds,
-        @Nullable Origin origin) {
+        @Nullable Origin origin,
+        @Nullable Voters voters) {
     static final String KEY = "control";
     static final StoredFormat<Control> FORMAT = new StoredFormat<>("control record", Control.class, "Control");
 
@@ -54,6 +57,7 @@ record Control(
                 CarriedState.NO_WINDOW,
                 Underway.NOTHING,
                 Holds.NONE,
+                null,
                 null);
     }
 
@@ -63,7 +67,18 @@ record Control(
 
     Progress progress() {
         return new Progress(
-                plan.epoch(), watermark.clock(), watermark.firstOpen(), published(), passes().count(), origin);
+                plan.epoch(),
+                watermark.clock(),
+                watermark.firstOpen(),
+                published(),
+                history.lastPass(),
+                passes().count(),
+                origin,
+                knownVoters());
+    }
+
+    Voters knownVoters() {
+        return voters == null ? Voters.UNKNOWN : voters;
     }
 
     Passes passes() {
@@ -88,14 +103,36 @@ record Control(
         boolean unsaved = delays == null && plan.epoch() > 0 && watermark.clock() == ClockMode.WALL;
         Delays.Saved known = unsaved ? Delays.Saved.beginningAt(aliveAt) : delays;
         return new Control(
-                term + 1, node, aliveAt, known, plan, watermark, history, lastWithInput, underway, holds, origin);
+                term + 1,
+                node,
+                aliveAt,
+                known,
+                plan,
+                watermark,
+                history,
+                lastWithInput,
+                underway,
+                holds,
+                origin,
+                voters);
     }
 
     /** Holds age by at most a lease, so that neither an outage nor a jump of the clock uses them up. */
     Control withAliveAt(long time, Delays.@Nullable Saved nextDelays) {
         Holds older = holds.olderBy(Math.clamp(time - aliveAt, 0, Coordinator.LEASE_MILLIS));
         return new Control(
-                term, coordinator, time, nextDelays, plan, watermark, history, lastWithInput, underway, older, origin);
+                term,
+                coordinator,
+                time,
+                nextDelays,
+                plan,
+                watermark,
+                history,
+                lastWithInput,
+                underway,
+                older,
+                origin,
+                voters);
     }
 
     /** Notes that the job has gained archives, so that the old one is refused from now on. Its unpublished work runs again. */
@@ -111,12 +148,34 @@ record Control(
         Passes kept = next.base().passesOver(published() + 1) == passes().count() ? passes() : Passes.NONE;
         Underway left = next.epoch() == plan.epoch() ? underway : new Underway(kept, next.resume());
         return new Control(
-                term, coordinator, aliveAt, delays, next, watermark, history, lastWithInput, left, holds, origin);
+                term,
+                coordinator,
+                aliveAt,
+                delays,
+                next,
+                watermark,
+                history,
+                lastWithInput,
+                left,
+                holds,
+                origin,
+                voters);
     }
 
     Control withWatermark(Watermark next) {
         return new Control(
-                term, coordinator, aliveAt, delays, plan, next, history, lastWithInput, underway, holds, origin);
+                term,
+                coordinator,
+                aliveAt,
+                delays,
+                plan,
+                next,
+                history,
+                lastWithInput,
+                underway,
+                holds,
+                origin,
+                voters);
     }
 
     Control withCut(Attachment.Cut next) {
@@ -135,12 +194,50 @@ record Control(
 
     Control withHolds(Holds next) {
         return new Control(
-                term, coordinator, aliveAt, delays, plan, watermark, history, lastWithInput, underway, next, origin);
+                term,
+                coordinator,
+                aliveAt,
+                delays,
+                plan,
+                watermark,
+                history,
+                lastWithInput,
+                underway,
+                next,
+                origin,
+                voters);
     }
 
     Control withOrigin(@Nullable Origin next) {
         return new Control(
-                term, coordinator, aliveAt, delays, plan, watermark, history, lastWithInput, underway, holds, next);
+                term,
+                coordinator,
+                aliveAt,
+                delays,
+                plan,
+                watermark,
+                history,
+                lastWithInput,
+                underway,
+                holds,
+                next,
+                voters);
+    }
+
+    Control withVoters(Voters next) {
+        return new Control(
+                term,
+                coordinator,
+                aliveAt,
+                delays,
+                plan,
+                watermark,
+                history,
+                lastWithInput,
+                underway,
+                holds,
+                origin,
+                next);
     }
 
     Control withHistory(History next) {
@@ -162,11 +259,23 @@ record Control(
                         .reduce(lastWithInput, Math::max),
                 stillNeeded,
                 holds,
-                origin);
+                origin,
+                voters);
     }
 
     private Control withUnderway(Underway next) {
         return new Control(
-                term, coordinator, aliveAt, delays, plan, watermark, history, lastWithInput, next, holds, origin);
+                term,
+                coordinator,
+                aliveAt,
+                delays,
+                plan,
+                watermark,
+                history,
+                lastWithInput,
+                next,
+                holds,
+                origin,
+                voters);
     }
 }

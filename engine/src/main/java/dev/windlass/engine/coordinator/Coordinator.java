@@ -11,13 +11,13 @@ import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Directive;
+import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiPredicate;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * them, and announces it.
  */
 final class Coordinator {
-    /** For this long from the start of a write, no other coordinator changes what readers are told. */
+    /** For this long from the start of a write, a coordinator that answers is not replaced. No answer rests on that. */
     static final long LEASE_MILLIS = 1_500;
 
     private static final String NO_LEASE = "The coordinator cannot reach a majority of the voters";
@@ -52,6 +52,8 @@ final class Coordinator {
     private final Quarantine quarantine;
     private final Tenure tenure;
     private final Herald herald;
+    private final VoterCount voterCount;
+    private final FollowerTable followers;
     private final Blame blame;
     private final Planner planner;
     private final Placement placement;
@@ -69,9 +71,6 @@ final class Coordinator {
     /** Passes that have finished near a close. They go with the next write, so that they do not hold up the commit. */
     private @Nullable Passes unstoredPasses;
 
-    /** The control record's version after the last write that readers can see, which may still be under way. */
-    private int shownVersion = Integer.MIN_VALUE;
-
     private boolean hasNews;
     private long decisions;
     private long wroteAt;
@@ -82,13 +81,11 @@ final class Coordinator {
      *
      * @param predecessorHeardAt when its last directive came
      * @param claimedAt when the write began that made it the coordinator
-     * @param soleFrom when the lease of every earlier coordinator has run out
      */
     record Succession(
             int predecessor,
             long predecessorHeardAt,
             long claimedAt,
-            long soleFrom,
             Directive.Starvation starvation,
             ClientPorts ports) {}
 
@@ -114,15 +111,20 @@ final class Coordinator {
         this.budget = new Budget(node, roster);
         Damage damage = new Damage(fibers::now, roster);
         this.placement = new Placement(node, roster, quarantine, damage, budget);
+        this.followers = new FollowerTable(node.view().followers());
         this.herald = new Herald(
                 node,
                 roster,
                 quarantine,
                 placement,
                 budget,
+                followers,
                 cell::value,
                 () -> Optional.ofNullable(committer.batch()),
                 () -> wroteAt);
+        this.voterCount = new VoterCount(
+                herald::nextSequence,
+                voter -> roster.live(voter).map(Report::echo).orElse(0L));
         this.blame = new Blame(roster, quarantine, new Loading(fibers::now));
         this.planner = new Planner(node, roster, new Membership(roster, blame, placement), placement, budget, damage);
         this.pages = new HistoryPages(
@@ -170,10 +172,21 @@ final class Coordinator {
         wake();
     }
 
-    /** Returns the control record, at a moment when no other coordinator can have published or restored anything. */
+    /** Returns the control record as this coordinator has lately written it. A successor may have changed it since. */
     Control readControl() {
-        await(upToDate(), NO_LEASE);
+        await(this::holdsLease, NO_LEASE);
         return cell.value();
+    }
+
+    /** Returns a control record that is as new as any before this call. It waits for the next write, which proves that. */
+    Control readCurrentControl() {
+        long askedAt = fibers.now();
+        await(() -> wroteAt > askedAt, NO_LEASE);
+        return cell.value();
+    }
+
+    Followers followers() {
+        return followers.table();
     }
 
     Optional<Commit> findCommit(Control control, long fromWindow, Predicate<Commit> wanted) {
@@ -212,7 +225,7 @@ final class Coordinator {
     }
 
     ClusterStatus status() {
-        boolean leased = decided.await(this::holdsLease, TICK_MILLIS) && decided.await(upToDate(), LEASE_MILLIS);
+        boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
         ClusterStatus status = diagnose(Diagnosis.ANY_ECHO).status(clusterTime());
         if (!leased) {
             // Which nodes are down matters most just now, and that takes no lease.
@@ -243,15 +256,6 @@ final class Coordinator {
                 .filter(reports ->
                         reports.stream().allMatch(report -> report.input().accepting()))
                 .orElseThrow(() -> EngineException.unavailable("Partitions are being moved or restored"));
-    }
-
-    /**
-     * Returns a test of whether the record is fit to answer a read that arrives now. A commit that is being written may have
-     * landed, and a successor may have shown it. Later commits are not waited for, or a slow store could starve the read.
-     */
-    private BooleanSupplier upToDate() {
-        int needed = shownVersion;
-        return () -> holdsLease() && cell.version() >= needed;
     }
 
     private boolean holdsLease() {
@@ -286,7 +290,8 @@ final class Coordinator {
         while (!proposals.isEmpty()) {
             next = proposals.remove().apply(next);
         }
-        next = withClosings(next);
+        next = withClosings(next)
+                .withVoters(voterCount.after(stored.knownVoters(), node.lineup().voters()));
         budget.review(stored, running != null);
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
@@ -384,16 +389,7 @@ final class Coordinator {
         return stored.withHistory(fibers.retry(() -> pages.tidy(stored.history(), oldestKept), _ -> {}));
     }
 
-    /** A predecessor that only seems dead answers reads until its lease ends, and must not be proved wrong before then. */
     private void write(Control next) {
-        boolean seenByReaders = next.published() != cell.value().published()
-                || !Objects.equals(next.origin(), cell.value().origin());
-        if (seenByReaders && fibers.now() < succession.soleFrom()) {
-            fibers.sleep(succession.soleFrom() - fibers.now());
-        }
-        if (seenByReaders) {
-            shownVersion = cell.version() + 1;
-        }
         long start = fibers.now();
         cell.update(_ -> next.withAliveAt(clusterTime(), closer == null ? next.delays() : closer.save()));
         wroteAt = start;
@@ -420,6 +416,7 @@ final class Coordinator {
                 roster.startRound();
                 blame.startRound(cell.value().plan(), budget.footprints().all());
                 tenure.startRound(holdsLease());
+                followers.review(Copies.reportedTo(roster));
                 roster.nodes()
                         .filter(other -> !roster.isDown(other) && roster.silentRounds(other) >= Patience.LATE_ROUNDS)
                         .forEach(node.rpc()::ping);

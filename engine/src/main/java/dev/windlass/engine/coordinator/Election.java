@@ -7,8 +7,11 @@ import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Publication;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.protocol.Voters;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +31,17 @@ public final class Election {
     private final ClientPorts ports;
     private @Nullable Coordinator coordinator;
 
-    private Election(NodeContext node) {
+    private Election(NodeContext node, Consumer<Publication> onRead) {
         this.node = node;
         this.fibers = node.fibers();
         this.shape = Shape.of(node.settings(), node.catalog().job());
         this.ports = new ClientPorts(fibers, node.platform().network());
-        this.vacancies = new Vacancies(node, shape);
+        this.vacancies = new Vacancies(node, shape, onRead);
     }
 
-    /** Has this node stand for coordinator, if it is a voter. */
-    public static void join(NodeContext node) {
-        Election election = new Election(node);
+    /** Has this node stand for coordinator, if it is a voter. {@code onRead} is told what each read of the control record finds. */
+    public static void join(NodeContext node, Consumer<Publication> onRead) {
+        Election election = new Election(node, onRead);
         FrontDesk.open(node, election::current);
         RestoreDesk.open(node, election::current);
         node.rpc().serveNotices(Report.class, (sender, report) -> election.inOffice(it -> it.hear(sender, report)));
@@ -76,7 +79,7 @@ public final class Election {
 
     private void run() {
         while (true) {
-            Vacancies.Vacancy vacancy = vacancies.await();
+            Cell<Control> vacancy = vacancies.await();
             try {
                 coordinator = claim(vacancy);
                 coordinator.run();
@@ -92,17 +95,18 @@ public final class Election {
         }
     }
 
-    private Coordinator claim(Vacancies.Vacancy vacancy) {
-        Cell<Control> cell = vacancy.cell();
+    private Coordinator claim(Cell<Control> cell) {
         var succession = new Coordinator.Succession(
                 cell.value().coordinator(),
                 node.view().lastHeardFrom(cell.value().coordinator()),
                 fibers.now(),
-                vacancy.leaseEnd(),
                 new Directive.Starvation(
                         vacancies.patience(), node.view().starvation().signs()),
                 ports);
-        cell.update(control -> control.claimedBy(node.id()).withShape(shape));
+        cell.update(control -> control.claimedBy(node.id())
+                .withShape(shape)
+                .withVoters(Objects.requireNonNullElse(
+                        control.voters(), Voters.of(node.lineup().voters()))));
         LOG.info(
                 "Node {} is the coordinator for term {}",
                 node.id(),

@@ -31,10 +31,12 @@ final class FrontDesk {
         Rpc rpc = node.rpc();
         rpc.serve(
                 CoordinatorCalls.ReadProgress.class,
-                _ -> coordinator.get().readControl().progress());
+                _ -> coordinator.get().readCurrentControl().progress());
+        rpc.serveAtOnce(
+                CoordinatorCalls.ReadFollowers.class, _ -> coordinator.get().followers());
         rpc.serve(CoordinatorCalls.ReadStatus.class, _ -> coordinator.get().status());
         rpc.serve(CoordinatorCalls.ReadCommit.class, request -> desk.commitOf(request.window()));
-        rpc.serve(CoordinatorCalls.ReadNextWithInput.class, request -> desk.nextWithInput(request.afterWindow()));
+        rpc.serve(CoordinatorCalls.ReadNextWithInput.class, desk::nextWithInput);
         rpc.serve(CoordinatorCalls.AdvanceWatermark.class, request -> desk.advanceWatermark(request.time()));
         rpc.serve(CoordinatorCalls.UseWallClock.class, _ -> desk.useWallClock());
         rpc.serve(CoordinatorCalls.Hold.class, desk::hold);
@@ -50,10 +52,7 @@ final class FrontDesk {
 
     private Commit commitOf(long window) {
         Coordinator current = coordinator.get();
-        Control control = current.readControl();
-        if (window < 0 || window > control.published()) {
-            throw EngineException.notPublished(window);
-        }
+        Control control = recordThrough(window, current);
         if (window < oldestKept(control)) {
             throw EngineException.noLongerKept(window);
         }
@@ -62,12 +61,21 @@ final class FrontDesk {
                 .orElseThrow(() -> EngineException.noLongerKept(window));
     }
 
-    private CoordinatorCalls.MaybeCommit nextWithInput(long afterWindow) {
+    private CoordinatorCalls.MaybeCommit nextWithInput(CoordinatorCalls.ReadNextWithInput request) {
         Coordinator current = coordinator.get();
-        Control control = current.readControl();
-        long from = Math.max(Math.min(afterWindow, control.published()) + 1, oldestKept(control));
+        Control control = recordThrough(request.lastWindow(), current);
+        long from = Math.max(Math.min(request.afterWindow(), control.published()) + 1, oldestKept(control));
         return new CoordinatorCalls.MaybeCommit(current.findCommit(control, from, commit -> commit.records() > 0)
+                .filter(commit -> commit.last() <= request.lastWindow())
                 .orElse(null));
+    }
+
+    private static Control recordThrough(long publishedWindow, Coordinator current) {
+        Control control = current.readControl();
+        if (control.published() < publishedWindow) {
+            throw EngineException.unavailable("The coordinator has not heard of window " + publishedWindow + " yet");
+        }
+        return control;
     }
 
     private Request.Done advanceWatermark(long time) {

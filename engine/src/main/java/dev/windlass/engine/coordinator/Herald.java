@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /**
  * Tells every node what has been decided: at once when something changes, and again in every round.
  *
- * <p>Messages are most of a coordinator's work, and every read and commit queues behind them. So a round is spread over
+ * <p>Messages are most of a coordinator's work, and every commit queues behind them. So a round is spread over
  * its length, and only rounds and probes ask for an answer.
  */
 final class Herald {
@@ -26,6 +26,7 @@ final class Herald {
     private final Quarantine quarantine;
     private final Placement placement;
     private final Budget budget;
+    private final FollowerTable followers;
     private final Supplier<Control> control;
     private final Supplier<Optional<Batch>> batch;
     private final LongSupplier wroteAt;
@@ -39,6 +40,7 @@ final class Herald {
             Quarantine quarantine,
             Placement placement,
             Budget budget,
+            FollowerTable followers,
             Supplier<Control> control,
             Supplier<Optional<Batch>> batch,
             LongSupplier wroteAt) {
@@ -47,6 +49,7 @@ final class Herald {
         this.quarantine = quarantine;
         this.placement = placement;
         this.budget = budget;
+        this.followers = followers;
         this.control = control;
         this.batch = batch;
         this.wroteAt = wroteAt;
@@ -136,6 +139,7 @@ final class Herald {
                 roster.nodes().filter(roster::isDown).toArray(),
                 quarantine.slowNodes(),
                 quarantine.untestedNodes(),
+                followers.fingerprint(),
                 null,
                 batch.get().orElse(null),
                 null,

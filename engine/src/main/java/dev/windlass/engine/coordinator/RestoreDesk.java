@@ -32,7 +32,7 @@ final class RestoreDesk {
     /** Ingest is stopped first, since only then does finding no input mean that there will be none. */
     private static Request.Done begin(Coordinator coordinator, BackupCalls.BeginRestore request) {
         Origin claim = new Origin(request.backup(), request.window(), false);
-        Control control = coordinator.readControl();
+        Control control = coordinator.readCurrentControl();
         Origin origin = control.origin();
         if (origin != null && control.progress().isRestoring() && origin.empty()) {
             if (origin.backup() != request.backup()) {
@@ -82,7 +82,7 @@ final class RestoreDesk {
     private static Request.Done publish(Coordinator coordinator, BackupCalls.PublishRestored request) {
         Commit commit = request.commit();
         if (!new Origin(request.backup(), commit.last(), true)
-                .equals(coordinator.readControl().origin())) {
+                .equals(coordinator.readCurrentControl().origin())) {
             throw EngineException.cannotRestore("No restore of this backup has begun");
         }
         coordinator.propose(

@@ -8,10 +8,12 @@ import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Publication;
 import dev.windlass.engine.protocol.Shape;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Finds, for one voter, the moments at which the office of coordinator may be claimed.
@@ -20,8 +22,8 @@ import java.util.TreeMap;
  * than a lease claims it. Judging by the record, and not by messages, means that two voters who cannot reach each other
  * do not depose each other in turn.
  *
- * <p>A coordinator that seems to have crashed is succeeded at once. It may be alive behind a firewall, so its successor
- * does everything but publish until the old lease has run out. So is one that has found itself slow.
+ * <p>A coordinator that seems to have crashed is succeeded at once, and so is one that has found itself slow. It may live on, but
+ * its next write fails, and readers never take its word for the latest window.
  */
 final class Vacancies {
     static final long TAKEOVER_MILLIS = Coordinator.LEASE_MILLIS + 300;
@@ -30,9 +32,6 @@ final class Vacancies {
 
     /** A node that crashed longer ago may have started again. */
     private static final long RECENT_CRASH_MILLIS = 2 * TAKEOVER_MILLIS;
-
-    /** A lease as another node must reckon it, whose clock may run a little faster. */
-    private static final long OTHERS_LEASE_MILLIS = Coordinator.LEASE_MILLIS + 50;
 
     /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
     private static final long STAGGER_MILLIS = 100;
@@ -45,6 +44,7 @@ final class Vacancies {
     private final NodeContext node;
     private final Fibers fibers;
     private final Shape shape;
+    private final Consumer<Publication> onRead;
     private final Signal crashed;
     private final Map<Integer, Timeout> crashes = new TreeMap<>();
 
@@ -59,10 +59,8 @@ final class Vacancies {
     /** The last term whose coordinator this node has seen crash. */
     private long crashedTerm = -1;
 
-    /** A control record that may be claimed, and when the lease of whoever wrote it has run out. */
-    record Vacancy(Cell<Control> cell, long leaseEnd) {}
-
-    Vacancies(NodeContext node, Shape shape) {
+    Vacancies(NodeContext node, Shape shape, Consumer<Publication> onRead) {
+        this.onRead = onRead;
         this.node = node;
         this.fibers = node.fibers();
         this.shape = shape;
@@ -102,7 +100,8 @@ final class Vacancies {
         return Math.max(node.view().starvation().patience(), (int) (turnover.next() / 2 / TAKEOVER_MILLIS));
     }
 
-    Vacancy await() {
+    /** Returns a control record that may be claimed. */
+    Cell<Control> await() {
         int version = Integer.MIN_VALUE;
         Timeout unchanged = new Timeout(fibers::now);
         Timeout storeUp = new Timeout(fibers::now);
@@ -126,8 +125,7 @@ final class Vacancies {
                 }
                 long waitMillis = millisUntilVacant(cell, unchanged, storeUp);
                 if (waitMillis <= 0) {
-                    long leaseMillis = version == Metadata.ABSENT ? 0 : OTHERS_LEASE_MILLIS;
-                    return new Vacancy(cell, fibers.now() - unchanged.elapsed() + leaseMillis);
+                    return cell;
                 }
                 pauseMillis = Math.min(pauseMillis, waitMillis);
             } catch (EngineException e) {
@@ -147,6 +145,7 @@ final class Vacancies {
         }
         term = cell.value().term();
         holder = cell.value().coordinator();
+        onRead.accept(cell.value().progress().publication());
         return cell;
     }
 

@@ -68,8 +68,7 @@ final class WindowCloser {
         this.boundMillis = Math.max(BOUND_MILLIS, graceMillis + Absence.LIMIT_MILLIS);
         this.now = saved.now();
         this.clusterTime = saved.clusterTime();
-        this.blockedAt = attendance.now()
-                + Math.max(0, succession.soleFrom() - node.fibers().now());
+        this.blockedAt = attendance.now();
         delays.noteOutage(now, attendance.now());
         attendance.notePredecessor(succession.predecessor(), succession.predecessorHeardAt());
         roster.nodes().forEach(other -> roster.live(other).ifPresent(report -> noteReport(other, report, control)));

@@ -62,17 +62,14 @@ public final class Fibers {
 
     /** Runs a call on a fiber, for a thread that is not one, and blocks until it returns or throws. */
     public <T> T enter(Supplier<T> call) {
-        return begin(call).get();
+        requireOutsideFibers();
+        return rethrowing(begin(call));
     }
 
-    /** Like {@link #enter}, for a call that never waits and so needs no fiber. */
-    public <T> T enterAtOnce(Supplier<T> call) {
-        return begin(this::runInTurn, call).get();
-    }
-
-    /** Like {@link #enter}, but only the supplier that is returned blocks. */
-    public <T> Supplier<T> begin(Supplier<T> call) {
-        return begin(this::spawn, call);
+    /** Blocks a thread that is not a fiber until a future completes, and returns or throws its outcome. */
+    public <T> T join(CompletableFuture<T> future) {
+        requireOutsideFibers();
+        return rethrowing(future);
     }
 
     /** Comes before any wait that blocks a thread. A fiber would keep its turn meanwhile, and so hang the node. */
@@ -82,17 +79,17 @@ public final class Fibers {
         }
     }
 
-    private <T> Supplier<T> begin(Consumer<Runnable> runner, Supplier<T> call) {
-        requireOutsideFibers();
+    /** Runs a call on a fiber of its own, and returns at once. Any thread may call this. */
+    public <T> CompletableFuture<T> begin(Supplier<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        runner.accept(() -> {
+        spawn(() -> {
             try {
                 result.complete(call.get());
             } catch (RuntimeException e) {
                 result.completeExceptionally(e);
             }
         });
-        return () -> rethrowing(result);
+        return result;
     }
 
     public void sleep(long millis) {

@@ -6,9 +6,12 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.Version;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** What this node has heard from the coordinator. It only moves forward, but may be behind. */
@@ -31,7 +34,10 @@ public final class ClusterView {
     private final Fibers fibers;
     private final Signal changed;
     private final SteadyClock latestTime;
-    private Plan plan;
+    private final AtomicReference<Publication> publication = new AtomicReference<>(Publication.NONE);
+    private volatile Plan plan;
+    private volatile Followers followers;
+    private int announcedFollowers;
     private Progress progress;
     private @Nullable Commit latest;
     private int coordinator = NO_COORDINATOR;
@@ -42,7 +48,7 @@ public final class ClusterView {
     private long clusterTimeOffset;
     private long heardAt;
     private long steadySince;
-    private int[] downNodes = {};
+    private volatile int[] downNodes = {};
     private volatile List<SlowNode> slowNodes = List.of();
     private @Nullable Batch batch;
 
@@ -52,11 +58,14 @@ public final class ClusterView {
         this.changed = new Signal(fibers);
         this.latestTime = new SteadyClock(fibers::now);
         this.plan = Plan.none(shape);
-        this.progress = new Progress(0, settings.clock(), 0, CarriedState.NO_WINDOW, 0, null);
+        this.progress =
+                new Progress(0, settings.clock(), 0, CarriedState.NO_WINDOW, Version.EMPTY, 0, null, Voters.UNKNOWN);
+        this.followers = Followers.none(settings.partitions());
     }
 
     /** Takes in a directive, and tells whether it is the newest so far. The caller raises {@link #changed}. */
     public boolean hear(int sender, Directive directive) {
+        learn(directive.progress().publication());
         if (directive.term() < term || (directive.term() == term && directive.sequence() <= sequence)) {
             return false;
         }
@@ -66,6 +75,7 @@ public final class ClusterView {
         heardAt = fibers.now();
         downNodes = directive.downNodes();
         slowNodes = directive.slowNodes();
+        announcedFollowers = directive.followers();
         coordinator = sender;
         term = directive.term();
         sequence = directive.sequence();
@@ -94,8 +104,33 @@ public final class ClusterView {
         return changed;
     }
 
+    /** Any thread may call this. */
     public Plan plan() {
         return plan;
+    }
+
+    /** Returns the most that this node has heard from anybody, which may be ahead of the {@link #progress}. Any thread may call this. */
+    public Publication publication() {
+        return Objects.requireNonNull(publication.get());
+    }
+
+    /** Adds to the {@link #publication}, and returns it. Any thread may call this. */
+    public Publication learn(Publication heard) {
+        return publication.accumulateAndGet(heard, Publication::with);
+    }
+
+    /** Any thread may call this. */
+    public Followers followers() {
+        return followers;
+    }
+
+    public void setFollowers(Followers fetched) {
+        followers = fetched;
+    }
+
+    /** Returns the fingerprint of the coordinator's table of followers. */
+    public int announcedFollowers() {
+        return announcedFollowers;
     }
 
     public Progress progress() {
@@ -123,8 +158,9 @@ public final class ClusterView {
         return slowNodes;
     }
 
+    /** Any thread may call this. */
     public boolean isSlow(int node) {
-        return slowNodes.stream().anyMatch(slow -> slow.node() == node);
+        return !slowNodes.isEmpty() && slowNodes.stream().anyMatch(slow -> slow.node() == node);
     }
 
     /** Refuses a client of the given node if that is slow, since any other node will serve it sooner. Any thread may call this. */
@@ -167,8 +203,9 @@ public final class ClusterView {
         return fibers.now() - heardAt <= STEADY_MILLIS && heardAt - steadySince >= STEADY_MILLIS && !isDown(node);
     }
 
+    /** Any thread may call this. */
     public boolean isDown(int node) {
-        return Arrays.stream(downNodes).anyMatch(down -> down == node);
+        return downNodes.length > 0 && Arrays.stream(downNodes).anyMatch(down -> down == node);
     }
 
     /** Returns the cluster's time as last heard, which is too early if that message had been waiting. */

@@ -5,17 +5,20 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.wire.Request;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that the coordinator answers. It answers reads only while it is sure to be the only coordinator. */
+/** The requests that the coordinator answers. One that has been replaced may still answer, from an earlier record. */
 public final class CoordinatorCalls {
     private CoordinatorCalls() {}
 
+    /** Answered from a record that is sure to be current, which takes up to half a second. */
     public record ReadProgress() implements Request<Progress> {}
 
-    /** Asks for the commit that published a window. */
+    public record ReadFollowers() implements Request<Followers> {}
+
+    /** Asks for the commit of a window that is known to be published. */
     public record ReadCommit(long window) implements Request<Commit> {}
 
-    /** Asks for the first kept commit with input after a window. */
-    public record ReadNextWithInput(long afterWindow) implements Request<MaybeCommit> {}
+    /** Asks for the first kept commit with input after a window, and up to one that is known to be published. */
+    public record ReadNextWithInput(long afterWindow, long lastWindow) implements Request<MaybeCommit> {}
 
     /** A commit, or none. */
     public record MaybeCommit(@Nullable Commit commit) {}

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param latest the last commit, if any
  * @param downNodes those that have stopped answering
  * @param untestedNodes those that answer again, and get no copies of ledgers until they have shown that they are not slow
+ * @param followers the {@linkplain Followers#fingerprint fingerprint} of their table
  * @param plan left out if the node has it already
  * @param batch what to run now, if anything
  * @param duties left out if they are to stay as they are
@@ -31,6 +32,7 @@ public record Directive(
         int[] downNodes,
         List<SlowNode> slowNodes,
         int[] untestedNodes,
+        int followers,
         @Nullable Plan plan,
         @Nullable Batch batch,
         @Nullable Duties duties,
@@ -49,6 +51,7 @@ public record Directive(
                 downNodes,
                 slowNodes,
                 untestedNodes,
+                followers,
                 lacked,
                 batch,
                 own,

@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.state.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the current plan's
  * @param firstOpen every earlier window is closed
  * @param published this window and all earlier ones are published
- * @param passes how many passes the window after that has had
+ * @param lastPass the last that any of their commits holds
+ * @param passes how many passes the next window has had
  * @param origin the backup that the cluster starts from, if any
  */
 public record Progress(
@@ -17,8 +19,14 @@ public record Progress(
         ClockMode clock,
         long firstOpen,
         long published,
+        Version lastPass,
         int passes,
-        @Nullable Origin origin) {
+        @Nullable Origin origin,
+        Voters voters) {
+    public Publication publication() {
+        return new Publication(published, epoch, voters);
+    }
+
     public boolean isRestoring() {
         return origin != null && origin.window() > published;
     }

@@ -14,6 +14,9 @@ public final class Router {
     /** Long enough to ride out a node's death, and short enough that a client soon tries another node. */
     private static final long PATIENCE_MILLIS = 6_000;
 
+    /** A node that has lost its coordinator is probably cut off, and should send its clients elsewhere soon. */
+    private static final long PATIENCE_WITHOUT_CONTACT_MILLIS = 250;
+
     /** How long one try waits before it is taken to be lost. */
     public static final long RESEND_MILLIS = 3_000;
 
@@ -53,8 +56,13 @@ public final class Router {
                 + view.plan().owners()[partition] + ", which owns partition " + partition + ": ask another node"));
     }
 
+    /** Returns for how long to keep trying a read that needs no coordinator. */
+    public long patienceMillis() {
+        return view.isInContact() ? PATIENCE_MILLIS : PATIENCE_WITHOUT_CONTACT_MILLIS;
+    }
+
     /** Repeats an attempt, each time with the latest plan, while it is "unavailable" and there is patience left. */
-    public <T> T withPlan(Function<Plan, T> attempt) {
+    private <T> T withPlan(Function<Plan, T> attempt) {
         return persist(PATIENCE_MILLIS, () -> {
             if (view.plan().epoch() == 0) {
                 throw EngineException.unavailable("The cluster is starting");

@@ -3,6 +3,7 @@ package dev.windlass.engine.read;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.wire.Request;
+import dev.windlass.engine.wire.Rpc;
 import java.util.List;
 
 /**
@@ -13,8 +14,22 @@ import java.util.List;
  */
 public record Ask(long epoch, long window, String query, List<PartitionRows> requests, boolean bulk)
         implements Request<Ask.Answers> {
-    /** The answer to each request, in order. */
-    public record Answers(List<Rows> rows) {}
+    /** The answers of the partitions whose window the node has. It waits for none of the others. */
+    public record Answers(List<PartitionRows> found) {
+        List<Rows> rows() {
+            return found.stream().map(PartitionRows::rows).toList();
+        }
+    }
+
+    Ask of(List<PartitionRows> share) {
+        return new Ask(epoch, window, query, share, bulk);
+    }
+
+    /** Another node may have the same partitions. */
+    @Override
+    public long doubtAfterMillis() {
+        return Rpc.LATE_MILLIS;
+    }
 
     @Override
     public Network.Lane lane() {

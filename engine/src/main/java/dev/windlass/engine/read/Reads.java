@@ -12,72 +12,74 @@ import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Publication;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.state.CarriedState;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Reads published windows, through whichever nodes hold them. Its methods are for fibers, unless they say otherwise. */
 public final class Reads {
 
     private final NodeContext node;
     private final ClusterView view;
+    private final LatestWindow latest;
+    private final Holders holders;
     private final Walks walks;
     private final ExportPace pace;
     private final AnswerSizes sizes;
 
-    public Reads(NodeContext node, Walks.Queues queues) {
-        this.walks = new Walks(node, queues);
+    public Reads(NodeContext node, LocalCopies copies) {
         this.node = node;
         this.view = node.view();
         this.sizes = new AnswerSizes(node);
         this.pace = new ExportPace(node.fibers(), view.changed(), view::isLooping);
+        this.latest = new LatestWindow(node);
+        this.holders = new Holders(node, copies);
+        this.walks = new Walks(node, copies, holders);
     }
 
-    /** Asks the coordinator, because this node's own knowledge may be behind what another has already shown. */
-    public long latestWindow() {
-        return node.router()
-                .callCoordinator(new CoordinatorCalls.ReadProgress())
-                .published();
+    /** Takes what this node has just read in the control record, as a voter. */
+    public void noteStored(Publication stored) {
+        latest.noteStored(stored);
+    }
+
+    /** Returns a window that may be shown, and is as late as any that has been. Any thread may call this. */
+    public CompletableFuture<Long> latestWindow() {
+        return latest.find().thenApply(Publication::window);
     }
 
     public WindowSummary summary(long window, long waitMillis) {
-        view.changed().await(() -> view.progress().published() >= window, waitMillis);
+        view.changed().await(() -> view.publication().window() >= window, waitMillis);
         return summarize(window, commit(window));
     }
 
     public Optional<WindowSummary> nextWithInput(long afterWindow) {
-        return Optional.ofNullable(node.router()
-                        .callCoordinator(new CoordinatorCalls.ReadNextWithInput(afterWindow))
-                        .commit())
+        var request = new CoordinatorCalls.ReadNextWithInput(
+                afterWindow, node.fibers().await(latestWindow()));
+        return Optional.ofNullable(node.router().callCoordinator(request).commit())
                 .map(commit -> summarize(commit.last(), commit));
     }
 
     /**
-     * Reads the latest window that this node knows of while it asks the coordinator, and reads again in the rare case
-     * that there is a later one. This is for threads that are not fibers.
+     * Reads the latest window that this node knows of while it asks the voters, and reads again in the rare case that there is
+     * a later one. This is for threads that are not fibers.
      */
     public <T> T readLatest(Function<PublishedWindow, T> read) {
-        Supplier<Long> latest = node.fibers().begin(this::latestWindow);
-        long known = node.fibers().enterAtOnce(() -> view.progress().published());
-        if (known != CarriedState.NO_WINDOW) {
+        Publication known = view.publication();
+        CompletableFuture<Publication> found = latest.find();
+        if (known.window() != CarriedState.NO_WINDOW) {
             Supplier<T> outcome = outcomeOf(() -> read.apply(routed(known)));
-            if (known >= latest.get()) {
+            if (node.fibers().join(found).window() == known.window()) {
                 return outcome.get();
             }
         }
-        if (latest.get() == CarriedState.NO_WINDOW) {
-            throw EngineException.nonePublished();
-        }
-        return read.apply(open(latest.get()));
+        return read.apply(routed(node.fibers().join(found)));
     }
 
     /** Runs a read now, and keeps what it returns or throws for later. */
@@ -94,15 +96,19 @@ public final class Reads {
 
     /** This and the window's methods are for threads that are not fibers. */
     public PublishedWindow open(long window) {
-        node.fibers().enter(() -> {
-            requireReadable(window, node.settings().keptWindows());
-            return true;
-        });
-        return routed(window);
+        return routed(
+                window, node.fibers().join(readable(window, node.settings().keptWindows())));
+    }
+
+    private PublishedWindow routed(Publication latestOne) {
+        if (latestOne.window() == CarriedState.NO_WINDOW) {
+            throw EngineException.nonePublished();
+        }
+        return routed(latestOne.window(), latestOne.epoch());
     }
 
     /** The answers count against the call that the calling thread serves, whichever thread asks. */
-    private PublishedWindow routed(long window) {
+    private PublishedWindow routed(long window, long epoch) {
         Optional<CallMemory> caller = CallMemory.current();
         return new RoutedWindow(window, node.settings().partitions()) {
             @Override
@@ -116,14 +122,19 @@ public final class Reads {
 
             @Override
             public Rows follow(Query query, Rows start) {
-                return super.follow(query, walks.walk(window, query.name(), start));
+                return super.follow(query, node.fibers().join(walks.walk(window, epoch, query.name(), start)));
             }
 
             @Override
             protected List<Rows> answer(Query query, List<PartitionRows> requests) {
-                return caller.map(memory -> askFor(memory, window, query.name(), requests))
-                        .orElseGet(() -> node.fibers()
-                                .enter(() -> scatter(window, query.name(), requests, false, (_, _) -> {})));
+                Ask ask = new Ask(
+                        epoch,
+                        window,
+                        query.name(),
+                        requests,
+                        caller.filter(CallMemory::isExport).isPresent());
+                return caller.map(memory -> askFor(memory, ask))
+                        .orElseGet(() -> node.fibers().enter(new Scatter(node, holders, ask, (_, _) -> {})::run));
             }
         };
     }
@@ -132,7 +143,7 @@ public final class Reads {
     public void readInput(long window, Consumer<Rows> consumer) {
         InputReader reader = new InputReader(node, window);
         Supplier<List<Rows>> round = () -> {
-            requireReadable(window, node.settings().keptInputWindows());
+            requireOwnersReadable(window, node.settings().keptInputWindows());
             return reader.next();
         };
         boolean bulk = CallMemory.current().filter(CallMemory::isExport).isPresent();
@@ -141,73 +152,52 @@ public final class Reads {
         }
     }
 
-    /** Returns once this node knows that a window is published, and so has a plan at least as new as its commit. */
-    private void requireReadable(long window, long keptWindows) {
-        if (window < 0 || (window > view.progress().published() && window > latestWindow())) {
-            throw EngineException.notPublished(window);
-        }
-        if (!view.changed().await(() -> view.progress().published() >= window, Router.RESEND_MILLIS)) {
-            throw EngineException.unavailable("This node has not heard of window " + window + " yet");
-        }
-        if (window <= view.progress().published() - keptWindows) {
-            throw EngineException.noLongerKept(window);
+    /** For what only owners answer. Returns once this node has a plan at least as new as the commit of a window that may be read. */
+    public void requireOwnersReadable(long window, long keptWindows) {
+        long epoch = node.fibers().await(readable(window, keptWindows));
+        if (!view.changed().await(() -> view.plan().epoch() >= epoch, Router.RESEND_MILLIS)) {
+            throw EngineException.unavailable("This node has not heard of the plan of window " + window + " yet");
         }
     }
 
     /** This is for threads that are not fibers. */
-    private List<Rows> askFor(CallMemory memory, long window, String query, List<PartitionRows> requests) {
+    private List<Rows> askFor(CallMemory memory, Ask ask) {
         AtomicLong taken = new AtomicLong();
         Supplier<List<Rows>> round = () -> {
-            sizes.awaitRoom(memory, query, requests);
-            return scatter(window, query, requests, memory.isExport(), (ask, arrived) -> {
-                long bytes = sizes.measure(query, ask.requests(), arrived.rows());
-                memory.take(bytes);
-                taken.addAndGet(bytes);
-            });
+            sizes.awaitRoom(memory, ask.query(), ask.requests());
+            return new Scatter(node, holders, ask, (share, arrived) -> {
+                        long bytes = sizes.measure(ask.query(), share, arrived.rows());
+                        memory.take(bytes);
+                        taken.addAndGet(bytes);
+                    })
+                    .run();
         };
         try {
-            return node.fibers().enter(memory.isExport() ? () -> pace.fetch(round) : round);
+            return node.fibers().enter(ask.bulk() ? () -> pace.fetch(round) : round);
         } finally {
             memory.give(taken.get());
         }
     }
 
-    private List<Rows> scatter(
-            long window,
-            String query,
-            List<PartitionRows> requests,
-            boolean bulk,
-            BiConsumer<Ask, Ask.Answers> onArrival) {
-        Map<Integer, Rows> answers = new TreeMap<>();
-        return node.router().withPlan(plan -> {
-            Map<Integer, List<PartitionRows>> byOwner = requests.stream()
-                    .filter(request -> !answers.containsKey(request.partition()))
-                    .collect(Collectors.groupingBy(
-                            request -> plan.owners()[request.partition()], TreeMap::new, Collectors.toList()));
-            node.fibers().forEach(byOwner.entrySet(), share -> {
-                Ask ask = new Ask(plan.epoch(), window, query, share.getValue(), bulk);
-                Ask.Answers answered = node.rpc()
-                        .call(
-                                share.getKey(),
-                                ask,
-                                Router.RESEND_MILLIS,
-                                () -> view.plan().epoch() == plan.epoch(),
-                                arrived -> onArrival.accept(ask, arrived));
-                for (int index = 0; index < answered.rows().size(); index++) {
-                    answers.put(
-                            ask.requests().get(index).partition(),
-                            answered.rows().get(index));
-                }
-            });
-            return List.copyOf(answers.values());
-        });
+    public Commit commit(long window) {
+        var _ = node.fibers().await(readable(window, node.settings().keptWindows()));
+        return view.commitOf(window)
+                .orElseGet(() -> node.router().callCoordinator(new CoordinatorCalls.ReadCommit(window)));
     }
 
-    private Commit commit(long window) {
-        return view.commitOf(window)
-                .filter(commit -> view.isInContact()
-                        && window > commit.last() - node.settings().keptWindows())
-                .orElseGet(() -> node.router().callCoordinator(new CoordinatorCalls.ReadCommit(window)));
+    /** Makes sure that a window may be shown, and returns an epoch by which it was published. Any thread may call this. */
+    private CompletableFuture<Long> readable(long window, long keptWindows) {
+        Publication shown = latest.shown();
+        return (window <= shown.window() ? CompletableFuture.completedFuture(shown) : latest.find())
+                .thenApply(found -> {
+                    if (window < 0 || window > found.window()) {
+                        throw EngineException.notPublished(window);
+                    }
+                    if (window <= view.publication().window() - keptWindows) {
+                        throw EngineException.noLongerKept(window);
+                    }
+                    return found.epoch();
+                });
     }
 
     private WindowSummary summarize(long window, Commit commit) {

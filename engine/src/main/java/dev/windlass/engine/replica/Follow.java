@@ -2,10 +2,44 @@ package dev.windlass.engine.replica;
 
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.log.JournalView;
+import dev.windlass.engine.protocol.Progress;
+import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Request;
 
-/** Asks a partition's owner how far its state journal reaches. The records themselves are read from the ledgers. */
-public record Follow(int partition) implements Request<Follow.End> {
+/**
+ * Asks a partition's owner how far its state journal reaches, and to say so again after each pass. The records themselves are read
+ * from the ledgers.
+ */
+public record Follow(int partition, int follower) implements Request<Follow.End> {
     /** {@code committed} is of the moment at which the journal had this outline. */
-    public record End(JournalView.Outline journal, Committed committed, Footprint footprint) {}
+    public record End(JournalView.Outline journal, Committed committed, Footprint footprint, Moment moment) {
+        /** Tells whether the journal held all that has been committed since, so that a standby needs the owner no further. */
+        boolean covers(Progress progress) {
+            return moment.rolledBack()
+                    && moment.epoch() == progress.epoch()
+                    && !progress.lastPass().isAfter(committed.lastPass());
+        }
+
+        Committed committedAsOf(Progress progress) {
+            return covers(progress) && progress.published() > committed.published()
+                    ? new Committed(progress.published(), committed.lastPass())
+                    : committed;
+        }
+    }
+
+    /**
+     * When an owner has described its journal.
+     *
+     * @param number counts its descriptions
+     * @param rolledBack whether its last pass was one that the epoch's plan had kept, or one of that epoch. No pass is dropped within
+     *     an epoch, so all of that epoch's commits then agree with the journal up to there.
+     */
+    public record Moment(long epoch, long number, boolean rolledBack) {
+        boolean isAfter(Moment other) {
+            return epoch == other.epoch ? number > other.number : epoch > other.epoch;
+        }
+    }
+
+    /** Comes before the owner reports a pass, and so before its commit. */
+    public record Moved(int partition, End end) implements Message {}
 }

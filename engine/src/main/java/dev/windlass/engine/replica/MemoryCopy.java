@@ -52,6 +52,11 @@ public final class MemoryCopy {
 
     private volatile long published = CarriedState.NO_WINDOW;
 
+    /** What an owner knows beyond {@link #published}. Both only grow, since no later pass changes a published window. */
+    private volatile long exactThrough = CarriedState.NO_WINDOW;
+
+    private volatile long exactInEpoch = -1;
+
     /**
      * The last record, until it is known how much of it counts. Dropped changes must not be applied even for a moment: they
      * may build on a dropped attempt at the baseline, whose rows were others.
@@ -89,6 +94,21 @@ public final class MemoryCopy {
     /** Returns the last window that this copy is known to hold as it was published. */
     public long published() {
         return published;
+    }
+
+    /** Tells whether this copy has exactly what was committed of a window that was published by an epoch. Any thread may call this. */
+    boolean holds(long window, long epoch) {
+        return (window <= published || epoch <= exactInEpoch || window <= exactThrough) && !isDamaged();
+    }
+
+    /** Notes that the state holds exactly what was committed, up to a window that is published. */
+    public void noteExactThrough(long window) {
+        exactThrough = Math.max(exactThrough, window);
+    }
+
+    /** Notes that the state is at a plan's base. Nothing is then committed in that epoch without having been done here. */
+    public void noteRolledBack(long epoch) {
+        exactInEpoch = epoch;
     }
 
     /** Returns the position before which the journal may be trimmed without losing this copy's anchor. */

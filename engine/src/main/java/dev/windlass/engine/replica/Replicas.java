@@ -7,6 +7,7 @@ import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.read.LocalCopies;
 import dev.windlass.engine.read.QueryQueue;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,11 +17,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** All of this node's replicas, and the standbys among them. */
-public final class Replicas {
+public final class Replicas implements LocalCopies {
     private static final long RESERVE_MILLIS = 1_000;
 
     /** A node keeps this share of its pages spare, so that a window's growth never waits for the system. */
@@ -31,7 +33,7 @@ public final class Replicas {
     private final Scrubber scrubber;
     private final Permits loading;
     private final Preloader preloader;
-    private final Map<Integer, Replica> replicas = new TreeMap<>();
+    private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
     private final Map<Integer, Standby> standbys = new TreeMap<>();
     private final Set<Integer> owned = new TreeSet<>();
 
@@ -52,6 +54,7 @@ public final class Replicas {
         held.forEach(this::replicaOf);
         this.loading = new Permits(node.fibers(), node.platform().scheduler().cores() + 1);
         this.preloader = new Preloader(node, loading, new TreeMap<>(replicas));
+        node.rpc().serveNotices(Follow.Moved.class, (_, moved) -> noteMoved(moved));
         node.fibers().spawn(this::keepPagesSpare);
     }
 
@@ -142,12 +145,17 @@ public final class Replicas {
                 .toList();
     }
 
-    /** Returns a partition's queue if this node has a window of it in memory, as its owner or not. */
-    public Optional<QueryQueue> queriesOf(int partition, long window) {
+    /** Any thread may call this. It makes no difference whether this node is the owner. */
+    @Override
+    public Optional<QueryQueue> queriesOf(int partition, long window, long epoch) {
         return Optional.ofNullable(replicas.get(partition))
                 .flatMap(Replica::memory)
-                .filter(copy -> window <= copy.published() && !copy.isDamaged())
+                .filter(copy -> copy.holds(window, epoch))
                 .map(MemoryCopy::queries);
+    }
+
+    private void noteMoved(Follow.Moved moved) {
+        Optional.ofNullable(standbys.get(moved.partition())).ifPresent(standby -> standby.noteEnd(moved.end()));
     }
 
     /** A partition of which this node knows nothing is taken to be as large as its largest. */

@@ -4,23 +4,31 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.fiber.Scope;
-import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.state.CarriedState;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica up with a partition that another node owns: in memory while there is room, and otherwise on the disk. The
  * owner never waits for it.
+ *
+ * <p>One in memory catches up as soon as it hears of a commit, so that it can answer for that window. It has been told of the
+ * journal's end before, so that works even if the owner has died since.
  */
 final class Standby {
     private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
     private static final long POLL_MILLIS = 1_000;
+
+    /** A replay of history commits hundreds of times a second, and a standby gains nothing by reading each alone. */
+    private static final long MIN_POLL_MILLIS = POLL_MILLIS / 10;
 
     /** Shares of the node's pages. The rest is for its own partitions to grow, and for those that it may be given. */
     private static final double FULL_TO_LOAD = 0.65;
@@ -34,10 +42,13 @@ final class Standby {
     private final PagePool pages;
     private final LongSupplier wantedPageBytes;
     private final CacheRoom room;
-    private final Signal directed;
     private Scope scope;
     private boolean takingOver;
     private boolean caughtUp;
+    private Follow.@Nullable End end;
+
+    /** The window that was published when it last began to read the journal. */
+    private long soughtWindow = CarriedState.NO_WINDOW;
 
     /**
      * Starts to follow.
@@ -53,14 +64,19 @@ final class Standby {
         this.upkeep = upkeep;
         this.pages = node.platform().pages();
         this.scope = node.fibers().newScope();
-        this.directed = new Signal(node.fibers());
         scope.spawn(this::run);
     }
 
     /** A standby that is about to take over is in memory, whatever room there is. */
     void setTakingOver(boolean soon) {
         takingOver = soon;
-        directed.raise();
+    }
+
+    /** Takes in what an owner has said, unless something later has overtaken it. */
+    void noteEnd(Follow.End told) {
+        if (end == null || told.moment().isAfter(end.moment())) {
+            end = told;
+        }
     }
 
     Copy.Warmth warmth() {
@@ -97,15 +113,45 @@ final class Standby {
                     caughtUp = false;
                     replica.use(replica::delete);
                 }
-                int owner = node.view().plan().owners()[partition];
-                Follow.End end = node.rpc().call(owner, new Follow(partition), Router.RESEND_MILLIS, () -> true);
-                replica.space().noteOwners(end.footprint());
-                replica.use(() -> follow(new JournalView(node.storage(), end.journal()), end.committed()));
+                Follow.End known = findEnd();
+                Committed committed = known.committedAsOf(node.view().progress());
+                replica.space().noteOwners(known.footprint());
+                replica.use(() -> follow(new JournalView(node.storage(), known.journal()), committed));
             } catch (EngineException e) {
                 LOG.debug("The standby of partition {} will try again: {}", partition, e.getMessage());
             }
-            directed.await(() -> takingOver != wasTakingOver, POLL_MILLIS);
+            node.fibers().sleep(MIN_POLL_MILLIS);
+            node.view()
+                    .changed()
+                    .await(() -> takingOver != wasTakingOver || lacksCommit(), POLL_MILLIS - MIN_POLL_MILLIS);
         }
+    }
+
+    private Follow.End findEnd() {
+        try {
+            if (!knowsEndOfCommit()) {
+                int owner = node.view().plan().owners()[partition];
+                Follow request = new Follow(partition, node.id());
+                noteEnd(node.rpc().call(owner, request, Router.RESEND_MILLIS, () -> !knowsEndOfCommit()));
+            }
+        } catch (EngineException e) {
+            if (!knowsEndOfCommit()) {
+                throw e;
+            }
+        } finally {
+            soughtWindow = node.view().progress().published();
+        }
+        return Objects.requireNonNull(end);
+    }
+
+    private boolean lacksCommit() {
+        long published = node.view().progress().published();
+        return published > soughtWindow
+                && replica.memory().filter(copy -> copy.published() < published).isPresent();
+    }
+
+    private boolean knowsEndOfCommit() {
+        return lacksCommit() && end != null && end.covers(node.view().progress());
     }
 
     private void follow(JournalView journal, Committed committed) {

@@ -2,7 +2,7 @@ package dev.windlass.engine.wire;
 
 import dev.windlass.engine.fiber.Fibers;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -19,7 +19,9 @@ final class Reachability {
     private static final int SILENT_AFTER_PINGS = 8;
 
     private final Fibers fibers;
-    private final Map<Integer, AtomicInteger> unansweredPings = new TreeMap<>();
+    private final Map<Integer, Doubt> doubts = new ConcurrentSkipListMap<>();
+
+    private record Doubt(long since, AtomicInteger unanswered) {}
 
     Reachability(Fibers fibers) {
         this.fibers = fibers;
@@ -31,30 +33,36 @@ final class Reachability {
 
     /** Pings a node until it answers. */
     void doubt(int node, Runnable ping) {
-        AtomicInteger unanswered = new AtomicInteger();
-        if (unansweredPings.putIfAbsent(node, unanswered) == null) {
+        Doubt doubt = new Doubt(fibers.now(), new AtomicInteger());
+        if (doubts.putIfAbsent(node, doubt) == null) {
             fibers.spawn(() -> {
-                while (unanswered.equals(unansweredPings.get(node))) {
+                while (doubt.equals(doubts.get(node))) {
                     ping.run();
                     fibers.sleep(PING_MILLIS);
-                    unanswered.incrementAndGet();
+                    doubt.unanswered().incrementAndGet();
                 }
             });
         }
     }
 
     void heardFrom(int node) {
-        unansweredPings.remove(node);
+        doubts.remove(node);
+    }
+
+    /** Any thread may call this. */
+    boolean isLate(int node) {
+        Doubt doubt = doubts.get(node);
+        return doubt != null && fibers.now() - doubt.since() >= Rpc.LATE_MILLIS;
     }
 
     boolean isSilent(int node) {
-        AtomicInteger unanswered = unansweredPings.get(node);
-        return unanswered != null && unanswered.get() >= SILENT_AFTER_PINGS;
+        Doubt doubt = doubts.get(node);
+        return doubt != null && doubt.unanswered().get() >= SILENT_AFTER_PINGS;
     }
 
     int[] unreachableNodes() {
-        return unansweredPings.entrySet().stream()
-                .filter(entry -> entry.getValue().get() >= UNREACHABLE_AFTER_PINGS)
+        return doubts.entrySet().stream()
+                .filter(entry -> entry.getValue().unanswered().get() >= UNREACHABLE_AFTER_PINGS)
                 .mapToInt(Map.Entry::getKey)
                 .toArray();
     }

@@ -9,4 +9,9 @@ package dev.windlass.engine.wire;
 public interface Request<R extends Record> extends Message {
     /** The answer to a request that has nothing to report. */
     record Done() {}
+
+    /** Returns how long a call may take before the link to its node is tested. */
+    default long doubtAfterMillis() {
+        return 400;
+    }
 }

@@ -20,11 +20,11 @@ import java.util.function.Supplier;
 
 /** Notices and calls between nodes. Either may be lost. Those from a node to itself skip the network and the codec. */
 public final class Rpc {
+    /** A node's network thread answers within this time, unless something is wrong. A reader then tries elsewhere. */
+    public static final long LATE_MILLIS = 40;
+
     /** How often a waiting call asks whether it is still wanted. */
     private static final long POLL_MILLIS = 100;
-
-    /** A call that takes longer raises doubt about the link. */
-    private static final long SLOW_MILLIS = 400;
 
     private final int self;
     private final Fibers fibers;
@@ -49,11 +49,7 @@ public final class Rpc {
         this.reachability = new Reachability(fibers);
         Envelope.expect(Envelope.Refusal.class);
         // Answered on the network's thread, so that no work on the fibers makes this process look dead.
-        addRoute(new Route(
-                Reachability.Ping.class,
-                Request.Done.class,
-                Runnable::run,
-                (sender, _) -> tell(sender, new Reachability.Pong())));
+        serveNoticesAside(Reachability.Ping.class, (sender, _) -> tell(sender, new Reachability.Pong()));
         serveNotices(Reachability.Pong.class, (sender, _) -> {
             reachability.heardFrom(sender);
             pulseWatcher.accept(sender);
@@ -78,10 +74,20 @@ public final class Rpc {
 
     /** Handles each notice of a class, with its sender, on a fiber of its own. */
     public <N extends Record & Message> void serveNotices(Class<N> type, BiConsumer<Integer, N> handler) {
+        serveNotices(type, fibers::spawn, handler);
+    }
+
+    /** Like {@link #serveNotices}, for a handler that needs no turn and returns quickly. It runs on the network's thread. */
+    public <N extends Record & Message> void serveNoticesAside(Class<N> type, BiConsumer<Integer, N> handler) {
+        serveNotices(type, Runnable::run, handler);
+    }
+
+    private <N extends Record & Message> void serveNotices(
+            Class<N> type, Consumer<Runnable> runner, BiConsumer<Integer, N> handler) {
         addRoute(new Route(
                 type,
                 Request.Done.class,
-                fibers::spawn,
+                runner,
                 (sender, envelope) -> handler.accept(sender, type.cast(envelope.body()))));
     }
 
@@ -157,7 +163,7 @@ public final class Rpc {
         return (Class<?>) ((ParameterizedType) requestClass.getGenericInterfaces()[0]).getActualTypeArguments()[0];
     }
 
-    /** Sends a notice, or a request that is to get no answer. */
+    /** Sends a notice, or a request that is to get no answer. Any thread may call this. */
     public <N extends Record & Message> void tell(int node, N notice) {
         send(node, notice.lane(), new Envelope(Envelope.Kind.NOTICE, 0, notice), /* mayWait= */ false);
     }
@@ -185,9 +191,9 @@ public final class Rpc {
         openCalls.put(call, new OpenCall(node, body -> onArrival.accept((R) body), answer));
         try {
             send(node, request.lane(), new Envelope(Envelope.Kind.REQUEST, call, request), /* mayWait= */ true);
-            while (!fibers.awaitDone(answer, POLL_MILLIS)) {
+            while (!fibers.awaitDone(answer, Math.min(POLL_MILLIS, request.doubtAfterMillis()))) {
                 long waited = fibers.now() - start;
-                if (waited >= SLOW_MILLIS && node != self) {
+                if (waited >= request.doubtAfterMillis() && node != self) {
                     reachability.doubt(node, () -> ping(node));
                 }
                 if (waited >= timeoutMillis || !stillWanted.getAsBoolean()) {
@@ -208,6 +214,11 @@ public final class Rpc {
     /** Returns the nodes that this one has needed, and has been unable to reach for over a second. */
     public int[] unreachableNodes() {
         return reachability.unreachableNodes();
+    }
+
+    /** Tells whether a node has left a call, and then a ping, unanswered for a moment. Any thread may call this. */
+    public boolean isLate(int node) {
+        return reachability.isLate(node);
     }
 
     /** Tells whether a node has left a call, and then two seconds of pings, unanswered. */
@@ -235,15 +246,21 @@ public final class Rpc {
 
     /** A caller that {@code mayWait} gives up its turn while a large frame is written. */
     private void send(int node, Network.Lane lane, Envelope envelope, boolean mayWait) {
-        if (node == self) {
+        // The engine bounds all of its own messages, but only a job decides how large its answers are. One that is too
+        // large
+        // fails also if it has no way to go, so that a query's fate does not depend on where the copies are.
+        if (node == self && envelope.kind() != Envelope.Kind.ANSWER) {
             receive(self, envelope);
             return;
         }
         Encoding frame = envelope.measure();
-        // The engine bounds all of its own messages, but only a job decides how large its answers are.
         if (envelope.kind() == Envelope.Kind.ANSWER && frame.size() > Network.MAX_FRAME_BYTES) {
             throw EngineException.jobFailed("Node " + self + " has an answer of " + frame.size()
                     + " bytes, and the limit is " + (Network.MAX_FRAME_BYTES >> 20) + " MiB");
+        }
+        if (node == self) {
+            receive(self, envelope);
+            return;
         }
         boolean aside = mayWait && frame.size() >= largeMessageBytes;
         network.send(node, lane, aside ? fibers.compute(() -> frame.toBytes(0)) : frame.toBytes(0));

@@ -144,7 +144,7 @@ final class Attempt {
                     .flatMap(partition -> partition.state().stream())
                     .toList();
             left.removeIf(partition -> partition.state().isPresent());
-            StateLog.rollBack(node, logs, plan.base());
+            StateLog.rollBack(node, logs, plan);
             onChange.run();
         }
     }

@@ -16,7 +16,6 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.WindowCount;
-import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.replica.Replicas;
 import dev.windlass.engine.state.CarriedState;
 import java.util.List;
@@ -98,15 +97,6 @@ final class OwnedPartitions {
 
     void dropPublished() {
         partitions.values().forEach(Partition::dropPublished);
-    }
-
-    /** Returns a partition's queue, if it can answer now about a window that was published by an epoch. */
-    Optional<QueryQueue> queriesOf(int partition, long epoch, long window) {
-        return Optional.ofNullable(partitions.get(partition))
-                .filter(_ -> adoptedEpoch >= epoch)
-                .flatMap(owned -> owned.stateAsOf(window))
-                .map(StateLog::queries)
-                .or(() -> replicas.queriesOf(partition, window));
     }
 
     /** An owner in that epoch or a later one holds exactly what was committed, up to any window published by then. */

@@ -1,7 +1,6 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.api.Query;
-import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.backup.BackupCalls;
@@ -21,7 +20,6 @@ import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.read.AnswerSizes;
 import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
-import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.replica.Follow;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayList;
@@ -65,7 +63,7 @@ final class OwnerDesk {
                         Follow.class,
                         follow -> partitions
                                 .restored(follow.partition(), Partition::state)
-                                .end());
+                                .addFollower(follow.follower()));
         node.rpc()
                 .serveThrough(
                         desk::reserveFor,
@@ -131,20 +129,16 @@ final class OwnerDesk {
         memory.take(room.bytes());
         sizes.awaitRoom(memory, ask.query(), ask.requests());
         Query query = node.catalog().requireQuery(ask.query());
-        List<CompletableFuture<Rows>> answers = new ArrayList<>();
+        List<CompletableFuture<PartitionRows>> answers = new ArrayList<>();
         for (PartitionRows request : ask.requests()) {
-            QueryQueue queue = partitions
-                    .queriesOf(request.partition(), ask.epoch(), ask.window())
-                    .orElseGet(() -> {
-                        partitions.requireEpoch(ask.epoch());
-                        return partitions
-                                .restored(request.partition(), owned -> owned.stateAsOf(ask.window()))
-                                .queries();
-                    });
-            answers.add(queue.answer(query, request.rows(), ask.window()).thenApply(rows -> {
-                memory.take(sizes.measure(ask.query(), List.of(request), List.of(rows)));
-                return rows;
-            }));
+            partitions
+                    .replicas()
+                    .queriesOf(request.partition(), ask.window(), ask.epoch())
+                    .ifPresent(queue -> answers.add(queue.answer(query, request.rows(), ask.window())
+                            .thenApply(rows -> {
+                                memory.take(sizes.measure(ask.query(), List.of(request), List.of(rows)));
+                                return new PartitionRows(request.partition(), rows);
+                            })));
         }
         return new Ask.Answers(node.fibers().awaitAll(answers));
     }

@@ -8,7 +8,8 @@ import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.replica.Committed;
 import dev.windlass.engine.replica.Follow;
 import dev.windlass.engine.replica.MemoryCopy;
@@ -23,6 +24,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,6 +44,11 @@ final class StateLog {
     private final MemoryCopy copy;
     private final CarriedState state;
     private final Loader loader;
+
+    /** The nodes that have asked for the journal's end. */
+    private final Set<Integer> followers = new TreeSet<>();
+
+    private long descriptions;
 
     /** The last pass that has not been dropped. Each record builds on it, and so overrides any that have. */
     private Version lastPass;
@@ -63,20 +71,24 @@ final class StateLog {
         this.loader = new Loader(node, this);
         this.lastPass = kept.lastPass();
         this.exactThrough = kept.published();
+        copy.noteExactThrough(exactThrough);
     }
 
     /** Undoes all passes after a new plan's base. No pass may be running. */
-    static void rollBack(NodeContext node, List<StateLog> logs, Version base) {
-        node.fibers().compute(1, () -> logs.forEach(log -> log.copy.rollBackTo(base)));
+    static void rollBack(NodeContext node, List<StateLog> logs, Plan plan) {
+        node.fibers().compute(1, () -> logs.forEach(log -> log.copy.rollBackTo(plan.base())));
         for (StateLog log : logs) {
-            log.lastPass = base;
+            log.lastPass = plan.base();
             log.exactThrough = Long.MAX_VALUE;
+            log.copy.noteRolledBack(plan.epoch());
+            log.tellFollowers();
         }
     }
 
     /** Comes with each new plan, before any window is published under it. */
     void expectRollBack() {
         exactThrough = committed().published();
+        copy.noteExactThrough(exactThrough);
     }
 
     /** Tells whether the state holds exactly what was committed, up to a window that is published. */
@@ -88,10 +100,6 @@ final class StateLog {
         return state;
     }
 
-    QueryQueue queries() {
-        return copy.queries();
-    }
-
     PassMarks marks() {
         return copy.marks();
     }
@@ -100,9 +108,25 @@ final class StateLog {
         return loader;
     }
 
-    /** Tells a standby what there is to read. */
-    Follow.End end() {
-        return new Follow.End(journal.view().outline(), committed(), replica.footprint());
+    /** Tells a standby what there is to read, now and after each further pass. */
+    Follow.End addFollower(int follower) {
+        followers.add(follower);
+        return end();
+    }
+
+    private void tellFollowers() {
+        followers.forEach(follower -> node.rpc().tell(follower, new Follow.Moved(state.partition(), end())));
+    }
+
+    /** A plan keeps a restore's changes before they have been made, so its base then says nothing about the journal. */
+    private Follow.End end() {
+        Progress progress = node.view().progress();
+        boolean rolledBack = exactThrough == Long.MAX_VALUE && !progress.isRestoring();
+        return new Follow.End(
+                journal.view().outline(),
+                committed(),
+                replica.footprint(),
+                new Follow.Moment(node.view().plan().epoch(), ++descriptions, rolledBack));
     }
 
     boolean hasCheckpoint() {
@@ -135,6 +159,7 @@ final class StateLog {
             node.fibers().await(lastAppend);
         }
         lastPass = Version.afterPass(batch.lastWindow(), batch.pass());
+        tellFollowers();
     }
 
     private void append(StateRecord record, byte[] bytes) {

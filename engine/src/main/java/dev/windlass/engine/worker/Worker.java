@@ -13,11 +13,10 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.SlowNode;
 import dev.windlass.engine.protocol.SteadyClock;
-import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.read.LocalCopies;
 import dev.windlass.engine.wire.Request;
 import java.util.Arrays;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,9 +69,8 @@ public final class Worker {
         return partitions.admission();
     }
 
-    /** Returns a partition's queue, if it can answer now about a window that was published by an epoch. */
-    public Optional<QueryQueue> queriesOf(int partition, long epoch, long window) {
-        return partitions.queriesOf(partition, epoch, window);
+    public LocalCopies copies() {
+        return partitions.replicas();
     }
 
     /** Has other nodes take this one's partitions, and waits until they have, for as long as there are any and the limit allows. */

@@ -2,6 +2,7 @@ package dev.windlass.engine.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.windlass.engine.fiber.Fibers;
 import java.util.concurrent.CompletableFuture;
@@ -88,9 +89,10 @@ class ThreadSchedulerTest {
     @Test
     void enteringFromATurnFailsAndLeavesTheNodeWorking() {
         assertThatIllegalStateException().isThrownBy(() -> fibers.enter(() -> fibers.enter(() -> 1)));
-        assertThatIllegalStateException().isThrownBy(() -> fibers.enter(() -> fibers.enterAtOnce(() -> 1)));
-        assertThatIllegalStateException().isThrownBy(() -> fibers.enter(() -> fibers.begin(() -> 1)));
-        assertThatIllegalStateException().isThrownBy(() -> fibers.enterAtOnce(() -> fibers.enter(() -> 1)));
+        assertThatIllegalStateException().isThrownBy(() -> fibers.enter(() -> fibers.join(fibers.begin(() -> 1))));
+        CompletableFuture<Throwable> inTurn = new CompletableFuture<>();
+        fibers.runInTurn(() -> inTurn.complete(catchThrowable(() -> fibers.enter(() -> 1))));
+        assertThat(inTurn.join()).isInstanceOf(IllegalStateException.class);
 
         assertThat(fibers.enter(() -> 1)).isEqualTo(1);
     }

@@ -39,9 +39,7 @@ class RpcTest {
                 asked.complete(null);
                 return end.fibers.await(new CompletableFuture<Request.Done>());
             });
-            end.rpc.serve(
-                    Ask.class,
-                    ask -> new Ask.Answers(List.of(ask.requests().getFirst().rows())));
+            end.rpc.serve(Ask.class, ask -> new Ask.Answers(ask.requests()));
             end.rpc.listen();
         }
     }
@@ -64,13 +62,15 @@ class RpcTest {
 
     @Test
     void aCrashEndsACallThatWouldWaitForEver() {
-        Supplier<Request.Done> answer =
+        CompletableFuture<Request.Done> answer =
                 ends[0].fibers.begin(() -> ends[0].rpc.call(1, new UseWallClock(), Fibers.FOREVER, () -> true));
         asked.join();
 
         ends[0].crashWatcher.accept(1);
 
-        assertThatThrownBy(answer::get).isInstanceOf(EngineException.class).hasMessageContaining("Node 1");
+        assertThatThrownBy(() -> ends[0].fibers.join(answer))
+                .isInstanceOf(EngineException.class)
+                .hasMessageContaining("Node 1");
     }
 
     @Test
@@ -95,12 +95,12 @@ class RpcTest {
         holdsTurn.join();
         Supplier<Request.Done> call = () -> ends[0].rpc.call(1, new ReleaseHold("any"), 30_000, () -> true);
 
-        Supplier<Request.Done> first = ends[0].fibers.begin(call);
+        CompletableFuture<Request.Done> first = ends[0].fibers.begin(call);
         asked.join();
         assertThatThrownBy(() -> ends[0].fibers.enter(call)).hasMessage("No room");
         refused.complete(null);
 
-        assertThat(first.get()).isNotNull();
+        assertThat(first.join()).isNotNull();
         assertThat(ends[1].fibers.enter(() -> account.reservedBytes(Use.INTAKE)))
                 .isZero();
     }
@@ -125,13 +125,13 @@ class RpcTest {
 
     @Test
     void anAnswerFromALaterReleaseEndsItsCall() {
-        Supplier<Request.Done> answer =
+        CompletableFuture<Request.Done> answer =
                 ends[0].fibers.begin(() -> ends[0].rpc.call(1, new UseWallClock(), Fibers.FOREVER, () -> true));
         asked.join();
 
         ends[0].receiver.receive(1, HexFormat.of().parseHex("0802" + "827d00"));
 
-        assertThatThrownBy(answer::get).hasMessageContaining("cannot read the answer of node 1");
+        assertThatThrownBy(() -> ends[0].fibers.join(answer)).hasMessageContaining("cannot read the answer of node 1");
     }
 
     @Test
@@ -152,7 +152,7 @@ class RpcTest {
         });
 
         assertThat(ends[0].sent.getFirst().length).isZero();
-        assertThat(answers.rows().getFirst().get(rows.size() - 1, 0)).isEqualTo(rows.size() - 1);
+        assertThat(answers.found().getFirst().rows().get(rows.size() - 1, 0)).isEqualTo(rows.size() - 1);
     }
 
     /** One node, whose frames arrive on the thread that sends them. */

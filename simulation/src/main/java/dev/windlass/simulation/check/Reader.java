@@ -48,27 +48,28 @@ public final class Reader {
         });
     }
 
-    /** Reads the results of whichever window is the latest, in one call. */
-    public void latestResults(int node) {
-        caller.ask(node, "readLatest", engine -> {
-            long shownBefore = shown;
-            try {
-                Results results = engine.readLatest(window ->
-                        new Results(window.window(), cluster.workload().read(window)));
-                showAsLatest(results.window(), shownBefore, node);
-                audit.sawResults(Invariant.RESULTS_ARE_EXACT, who(node), results.window(), results.facts());
-            } catch (EngineException e) {
-                switch (e.reason()) {
-                    case NOT_PUBLISHED -> showAsLatest(NONE, shownBefore, node);
-                    case NO_LONGER_KEPT ->
-                        Invariant.KEPT_WINDOWS_CAN_BE_READ.check(
-                                shownBefore <= watermark.lastClosableWindow() - settings.keptWindows(),
-                                () -> who(node) + " had dropped the latest window");
-                    default -> throw e;
-                }
-            }
-            return true;
-        });
+    /** Reads the results of whichever window is the latest, in one call, and tells whether the node gave a final answer. */
+    public boolean latestResults(int node) {
+        return caller.ask(node, "readLatest", engine -> {
+                    long shownBefore = shown;
+                    try {
+                        Results results = engine.readLatest(window ->
+                                new Results(window.window(), cluster.workload().read(window)));
+                        showAsLatest(results.window(), shownBefore, node);
+                        audit.sawResults(Invariant.RESULTS_ARE_EXACT, who(node), results.window(), results.facts());
+                    } catch (EngineException e) {
+                        switch (e.reason()) {
+                            case NOT_PUBLISHED -> showAsLatest(NONE, shownBefore, node);
+                            case NO_LONGER_KEPT ->
+                                Invariant.KEPT_WINDOWS_CAN_BE_READ.check(
+                                        shownBefore <= watermark.lastClosableWindow() - settings.keptWindows(),
+                                        () -> who(node) + " had dropped the latest window");
+                            default -> throw e;
+                        }
+                    }
+                    return true;
+                })
+                .isPresent();
     }
 
     public Optional<ClusterStatus> status(int node) {

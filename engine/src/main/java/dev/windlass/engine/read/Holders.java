@@ -1,0 +1,84 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.protocol.ClusterView;
+import dev.windlass.engine.protocol.CoordinatorCalls;
+import dev.windlass.engine.protocol.Followers;
+import dev.windlass.engine.protocol.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Knows which nodes to ask about a partition: its owner and its follower. Any thread may use it. */
+final class Holders {
+    private static final Logger LOG = LoggerFactory.getLogger(Holders.class);
+
+    /** Holds the coordinator to 200 tables a second while they keep changing. */
+    private static final long FETCH_PAUSE_MILLIS_PER_NODE = 5;
+
+    private final NodeContext node;
+    private final ClusterView view;
+    private final LocalCopies copies;
+
+    Holders(NodeContext node, LocalCopies copies) {
+        this.node = node;
+        this.view = node.view();
+        this.copies = copies;
+        node.fibers().spawn(this::keepFollowersKnown);
+    }
+
+    /** Returns the nodes that may have a window of a partition, those first that are likely to answer soonest. */
+    List<Integer> of(int partition, long window, long epoch) {
+        List<Integer> holders = new ArrayList<>(3);
+        if (copies.queriesOf(partition, window, epoch).isPresent()) {
+            holders.add(node.id());
+        }
+        for (int holder : new int[] {first(partition), ownerOf(partition), followerOf(partition)}) {
+            if (holder != Followers.NOBODY && !holders.contains(holder)) {
+                holders.add(holder);
+            }
+        }
+        return holders;
+    }
+
+    /** Returns the owner, unless only the follower seems well. Before the first plan there is {@link Followers#NOBODY}. */
+    int first(int partition) {
+        int owner = ownerOf(partition);
+        if (owner == Followers.NOBODY || seemsWell(owner)) {
+            return owner;
+        }
+        int follower = followerOf(partition);
+        return follower != Followers.NOBODY && seemsWell(follower) ? follower : owner;
+    }
+
+    boolean seemsWell(int holder) {
+        return holder == node.id() || !(node.rpc().isLate(holder) || view.isDown(holder) || view.isSlow(holder));
+    }
+
+    private int ownerOf(int partition) {
+        int[] owners = view.plan().owners();
+        return partition < owners.length ? owners[partition] : Followers.NOBODY;
+    }
+
+    private int followerOf(int partition) {
+        return view.followers().nodes()[partition];
+    }
+
+    /** The table must be here before it is needed, since the coordinator may be the node that fails. */
+    private void keepFollowersKnown() {
+        while (true) {
+            int known = view.followers().fingerprint();
+            view.changed().await(() -> view.isInContact() && view.announcedFollowers() != known);
+            long pauseMillis = FETCH_PAUSE_MILLIS_PER_NODE * node.lineup().count();
+            node.fibers().sleep(node.fibers().random().nextLong(pauseMillis, 2 * pauseMillis) / 2);
+            try {
+                view.setFollowers(node.router().callCoordinator(new CoordinatorCalls.ReadFollowers()));
+            } catch (EngineException e) {
+                LOG.debug("Node {} will ask for the followers again: {}", node.id(), e.getMessage());
+            }
+            long sequence = view.sequence();
+            view.changed().await(() -> view.sequence() != sequence);
+        }
+    }
+}

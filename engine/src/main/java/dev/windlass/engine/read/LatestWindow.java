@@ -1,0 +1,224 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.protocol.ClusterView;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Publication;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.wire.Message;
+import dev.windlass.engine.wire.Rpc;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the latest window by asking a quorum of the voters, with no leader and no clock. Any thread may use it.
+ *
+ * <p>It is the register of Attiya, Bar-Noy and Dolev (1995), and keeps two rules. A window is shown only once a quorum knows of it.
+ * A read takes no earlier window than the latest that a quorum names after the read began. Any two quorums meet, so no read goes
+ * back. A question also tells the voter what its sender knows, so one round usually does both.
+ *
+ * <p>Voters keep this in memory. One that starts is silent until it has read the control record, which holds all it can have known.
+ *
+ * <p>One round runs at a time, and serves all reads that were waiting when it began.
+ */
+public final class LatestWindow {
+    /** Holds each voter to that many questions, however many nodes there are and however much they read. */
+    private static final int CLUSTER_ROUNDS_PER_MILLI = 20;
+
+    private final NodeContext node;
+    private final ClusterView view;
+    private final Ticker ticker;
+    private volatile Publication shown = Publication.NONE;
+    private volatile boolean hasReadRecord;
+    private volatile @Nullable Round running;
+
+    /** The outcome of the round after the running one, if any read waits for that. */
+    private @Nullable CompletableFuture<Outcome> next;
+
+    private boolean pausing;
+    private long nextRoundAt = Long.MIN_VALUE;
+
+    /** Starts at random, so that an answer to an earlier process matches no round. */
+    private long nextNumber;
+
+    /** Tells a voter what its sender knows, and asks what the voter does. */
+    public record Question(long round, Publication known) implements Message {}
+
+    /** What a voter knows, the question included. */
+    public record Answer(long round, Publication known) implements Message {}
+
+    /**
+     * How a round has ended.
+     *
+     * @param brought what the question said
+     * @param reachedQuorum false if it turned out that the voters have changed
+     * @param foundLater whether some voter knew of a later window
+     */
+    private record Outcome(Publication brought, boolean reachedQuorum, boolean foundLater) {}
+
+    private static final class Round {
+        final Question question;
+        final CompletableFuture<Outcome> outcome;
+        final long startedAt;
+        long askedAt;
+        int answeredBy;
+        boolean foundLater;
+
+        Round(Question question, CompletableFuture<Outcome> outcome, long startedAt) {
+            this.question = question;
+            this.outcome = outcome;
+            this.startedAt = startedAt;
+            this.askedAt = startedAt;
+        }
+    }
+
+    LatestWindow(NodeContext node) {
+        this.node = node;
+        this.view = node.view();
+        this.nextNumber = node.fibers().random().nextLong();
+        this.ticker = new Ticker(node.fibers(), this::askAgain, () -> running != null);
+        node.rpc().serveNoticesAside(Question.class, this::answer);
+        node.rpc().serveNoticesAside(Answer.class, this::count);
+    }
+
+    /** Takes what a read of the control record has found. From then on this node answers as a voter. */
+    void noteStored(Publication stored) {
+        view.learn(stored);
+        hasReadRecord = true;
+    }
+
+    /** Returns the latest publication that may be shown without a question. A later one may have been shown elsewhere. */
+    Publication shown() {
+        return shown;
+    }
+
+    /** Returns a publication that may be shown. It is as late as any that was shown before this call, or that this node knew of. */
+    CompletableFuture<Publication> find() {
+        return nextRound().thenCompose(outcome -> {
+            if (!outcome.reachedQuorum()) {
+                return find();
+            }
+            return outcome.foundLater() ? spread() : CompletableFuture.completedFuture(outcome.brought());
+        });
+    }
+
+    /** Has a quorum learn what this node knows, and returns that. It passes over later windows, which could keep coming for ever. */
+    private CompletableFuture<Publication> spread() {
+        return nextRound()
+                .thenCompose(outcome ->
+                        outcome.reachedQuorum() ? CompletableFuture.completedFuture(outcome.brought()) : spread());
+    }
+
+    private CompletableFuture<Outcome> nextRound() {
+        CompletableFuture<Outcome> outcome;
+        synchronized (this) {
+            if (next != null) {
+                return next;
+            }
+            outcome = new CompletableFuture<>();
+            next = outcome;
+        }
+        startRoundIfDue();
+        return outcome;
+    }
+
+    private void startRoundIfDue() {
+        Round round;
+        synchronized (this) {
+            if (next == null || running != null || pausing) {
+                return;
+            }
+            long now = node.fibers().now();
+            if (now < nextRoundAt) {
+                pausing = true;
+                var _ = node.platform().scheduler().timer(nextRoundAt - now).thenRun(this::endPause);
+                return;
+            }
+            nextRoundAt = now + node.lineup().count() / CLUSTER_ROUNDS_PER_MILLI;
+            round = new Round(new Question(nextNumber++, view.publication()), next, now);
+            running = round;
+            next = null;
+        }
+        ticker.wake();
+        ask(round.question);
+    }
+
+    private void endPause() {
+        synchronized (this) {
+            pausing = false;
+        }
+        startRoundIfDue();
+    }
+
+    /** All voters are asked, so that one that is dead or slow costs no time. */
+    private void ask(Question question) {
+        int voters = Math.max(question.known().voters().present(), node.lineup().voters());
+        for (int voter = 0; voter < voters; voter++) {
+            node.rpc().tell(voter, question);
+        }
+    }
+
+    private void answer(int asker, Question question) {
+        if (hasReadRecord) {
+            node.rpc().tell(asker, new Answer(question.round(), view.learn(question.known())));
+        }
+    }
+
+    private void count(int voter, Answer answer) {
+        view.learn(answer.known());
+        Round round;
+        Outcome outcome;
+        synchronized (this) {
+            round = running;
+            if (round == null || round.question.round() != answer.round()) {
+                return;
+            }
+            Publication brought = round.question.known();
+            round.answeredBy |= 1 << voter;
+            round.foundLater |= answer.known().window() > brought.window();
+            boolean sameVoters = answer.known().voters().equals(brought.voters());
+            if (sameVoters && !brought.voters().hasQuorumIn(round.answeredBy)) {
+                return;
+            }
+            outcome = new Outcome(brought, sameVoters, round.foundLater);
+            shown = sameVoters ? shown.with(brought) : shown;
+            running = null;
+        }
+        round.outcome.complete(outcome);
+        startRoundIfDue();
+    }
+
+    private void askAgain() {
+        Round round = running;
+        if (round == null) {
+            return;
+        }
+        long now = node.fibers().now();
+        long waited = now - round.startedAt;
+        if (waited >= Math.min(Router.RESEND_MILLIS, node.router().patienceMillis())) {
+            giveUp(round);
+        } else if (now - round.askedAt >= Math.max(Rpc.LATE_MILLIS, waited / 4)) {
+            round.askedAt = now;
+            ask(round.question);
+        }
+    }
+
+    /** The reads that wait for the next round fail too, since that would most likely go the same way. */
+    private void giveUp(Round round) {
+        CompletableFuture<Outcome> queued;
+        synchronized (this) {
+            if (!round.equals(running)) {
+                return;
+            }
+            running = null;
+            queued = next;
+            next = null;
+        }
+        EngineException failure = EngineException.unavailable(
+                "Too few voters have answered this node, so it cannot be sure of the latest window");
+        round.outcome.completeExceptionally(failure);
+        if (queued != null) {
+            queued.completeExceptionally(failure);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.wire.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Puts one query to some partitions, with one call to each node. A partition whose node lacks the window, or falls silent, is asked
+ * for at its next holder. A node that is only busy still answers pings, and is waited for, so that load is never doubled.
+ *
+ * <p>This is for fibers.
+ */
+final class Scatter {
+    private final NodeContext node;
+    private final Holders holders;
+    private final Ask whole;
+    private final BiConsumer<List<PartitionRows>, Ask.Answers> onArrival;
+    private final long startedAt;
+    private final Map<Integer, Rows> answers = new TreeMap<>();
+
+    /** The nodes that have failed each partition in this try. */
+    private final Map<Integer, List<Integer>> passedOver = new TreeMap<>();
+
+    private EngineException lastFailure = EngineException.unavailable("The cluster is starting");
+
+    /** {@code onArrival} sees each node's share and its answers as they arrive, on any thread, and may refuse them by throwing. */
+    Scatter(NodeContext node, Holders holders, Ask whole, BiConsumer<List<PartitionRows>, Ask.Answers> onArrival) {
+        this.onArrival = onArrival;
+        this.node = node;
+        this.holders = holders;
+        this.whole = whole;
+        this.startedAt = node.fibers().now();
+    }
+
+    /** Returns the answers in the order of their partitions. */
+    List<Rows> run() {
+        while (true) {
+            long epoch = node.view().plan().epoch();
+            passedOver.clear();
+            askNextHolders(whole.requests());
+            if (answers.size() == whole.requests().size()) {
+                return List.copyOf(answers.values());
+            }
+            if (millisLeft() <= Rpc.LATE_MILLIS) {
+                throw lastFailure;
+            }
+            node.view().changed().await(() -> node.view().plan().epoch() != epoch, Rpc.LATE_MILLIS);
+        }
+    }
+
+    private void askNextHolders(List<PartitionRows> requests) {
+        Map<Integer, List<PartitionRows>> shares = new TreeMap<>();
+        for (PartitionRows request : requests) {
+            if (!answers.containsKey(request.partition())) {
+                List<Integer> failed = passedOver.computeIfAbsent(request.partition(), _ -> new ArrayList<>());
+                holdersOf(request).stream()
+                        .filter(holder -> !failed.contains(holder))
+                        .findFirst()
+                        .ifPresent(holder -> {
+                            failed.add(holder);
+                            shares.computeIfAbsent(holder, _ -> new ArrayList<>())
+                                    .add(request);
+                        });
+            }
+        }
+        node.fibers().forEach(shares.entrySet(), share -> {
+            ask(share.getKey(), share.getValue());
+            askNextHolders(share.getValue());
+        });
+    }
+
+    private void ask(int holder, List<PartitionRows> share) {
+        long askedAt = node.fibers().now();
+        try {
+            Ask.Answers answered = node.rpc()
+                    .call(
+                            holder,
+                            whole.of(share),
+                            Math.min(Router.RESEND_MILLIS, millisLeft()),
+                            () -> isWorthWaitingFor(holder, share, askedAt),
+                            arrived -> onArrival.accept(share, arrived));
+            answered.found().forEach(answer -> answers.put(answer.partition(), answer.rows()));
+            share.stream()
+                    .filter(request -> !answers.containsKey(request.partition()))
+                    .findFirst()
+                    .ifPresent(lacking -> lastFailure = EngineException.unavailable(
+                            "Partition " + lacking.partition() + " is being moved or restored"));
+        } catch (EngineException e) {
+            if (e.reason() != EngineException.Reason.UNAVAILABLE) {
+                throw e;
+            }
+            lastFailure = e;
+        }
+    }
+
+    /** Each try waits for a silent node as long as all before it took, since that may be the only one with the window. */
+    private boolean isWorthWaitingFor(int holder, List<PartitionRows> share, long askedAt) {
+        return holders.seemsWell(holder)
+                || node.fibers().now() - askedAt < askedAt - startedAt
+                || share.stream()
+                        .flatMap(request -> holdersOf(request).stream())
+                        .allMatch(other -> other == holder);
+    }
+
+    private List<Integer> holdersOf(PartitionRows request) {
+        return holders.of(request.partition(), whole.window(), whole.epoch());
+    }
+
+    private long millisLeft() {
+        return node.router().patienceMillis() - (node.fibers().now() - startedAt);
+    }
+}

@@ -1,0 +1,189 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.world.NodeProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One node fails and returns, and no read at another node waits for that. Each read asks every partition, and is checked. */
+class ReadsThroughFaultsTest {
+    private static final int MAX_READ_MILLIS = 250;
+    private static final int READS_APART_MILLIS = 40;
+    private static final int DOWN_MILLIS = 4_000;
+    private static final int SETTLE_MILLIS = 3_000;
+
+    private final List<CompletableFuture<Void>> reads = new ArrayList<>();
+    private long nextWindow;
+    private boolean done;
+
+    enum Victim {
+        WORKER,
+        COORDINATOR,
+        METADATA_LEADER
+    }
+
+    enum Harm {
+        CRASH,
+        POWER_CUT,
+        PAUSE,
+        CUT_OFF
+    }
+
+    static Stream<Arguments> faults() {
+        return Stream.of(Victim.values())
+                .flatMap(victim -> Stream.of(Harm.values()).map(harm -> Arguments.of(victim, harm)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("faults")
+    void whileWindowsArePublished(Victim kind, Harm harm) {
+        Scenario s = scenario(1);
+        s.run(() -> {
+            warmUp(s);
+            int victim = nodeOf(s, kind);
+            s.world.start(() -> keepReading(s, victim));
+            CompletableFuture<Void> windows = s.world.fork(() -> {
+                while (!done) {
+                    publish(s);
+                    s.world.sleep(500);
+                }
+            });
+
+            s.world.sleep(500 + s.world.random().nextInt(1_000));
+            strike(s, victim, harm);
+            s.world.sleep(DOWN_MILLIS);
+            s.await("hand the partitions back", () -> partitionsOf(s, victim) == s.partitions / s.nodes);
+            s.world.sleep(1_000);
+            finish(s, windows);
+        });
+    }
+
+    /** Its standbys must get the window without it. */
+    @ParameterizedTest
+    @EnumSource(Harm.class)
+    void whenAnOwnerFailsBetweenItsLastReportAndTheCommit(Harm harm) {
+        Scenario s = scenario(2);
+        s.run(() -> {
+            warmUp(s);
+            int coordinator = nodeOf(s, Victim.COORDINATOR);
+            int victim = Stream.of(3, 4, 2)
+                    .filter(node ->
+                            node != coordinator && node != s.cluster.site().metadataLeader())
+                    .findFirst()
+                    .orElseThrow();
+            s.world.start(() -> keepReading(s, victim));
+            s.submit(nextWindow, 50);
+            s.world.start(() -> s.close(nextWindow));
+            // Once the changes are being logged, the coordinator's next write is the commit, or now and then its lease.
+            boolean[] logging = {false};
+            s.meter().set((operation, process) -> {
+                logging[0] |= operation == Operation.LEDGER_APPEND && process.node() == victim;
+                if (logging[0] && operation == Operation.METADATA_WRITE && process.node() == coordinator) {
+                    s.world.after(0, () -> strike(s, victim, harm));
+                    return true;
+                }
+                return false;
+            });
+
+            s.world.sleep(DOWN_MILLIS);
+            assertThat(s.clients.reader().shown()).isEqualTo(nextWindow);
+            finish(s, CompletableFuture.completedFuture(null));
+        });
+    }
+
+    private void keepReading(Scenario s, int victim) {
+        for (int node = 0; !done; node = (node + 1) % s.nodes) {
+            int reader = node;
+            if (reader != victim) {
+                reads.add(s.world.fork(() -> {
+                    long start = s.world.millis();
+                    assertThat(s.clients.reader().latestResults(reader))
+                            .as("the answer of node %d at %d ms", reader, start)
+                            .isTrue();
+                    assertThat(s.world.millis() - start)
+                            .as("the read of node %d at %d ms", reader, start)
+                            .isLessThan(MAX_READ_MILLIS);
+                }));
+                s.world.sleep(READS_APART_MILLIS);
+            }
+        }
+    }
+
+    private void finish(Scenario s, CompletableFuture<Void> windows) {
+        done = true;
+        s.await("end the reads", () -> windows.isDone() && reads.stream().allMatch(CompletableFuture::isDone));
+        assertThat(reads).hasSizeGreaterThan(DOWN_MILLIS / READS_APART_MILLIS / 2);
+        s.clients.verify(2);
+    }
+
+    private static void strike(Scenario s, int victim, Harm harm) {
+        s.world.logFault(harm + " of node " + victim);
+        NodeProcess process = s.cluster.process(victim);
+        List<Integer> one = List.of(victim);
+        List<Integer> others =
+                s.cluster.nodes().stream().filter(node -> node != victim).toList();
+        switch (harm) {
+            case CRASH -> s.cluster.crash(victim);
+            case POWER_CUT -> process.kill();
+            case PAUSE -> process.pause();
+            case CUT_OFF -> {
+                s.cluster.site().topology().cut(one, others);
+                s.cluster.site().topology().cut(others, one);
+            }
+        }
+        s.world.after(DOWN_MILLIS * 1_000L, () -> {
+            switch (harm) {
+                case CRASH, POWER_CUT -> s.cluster.start(victim);
+                case PAUSE -> process.resume();
+                case CUT_OFF -> {
+                    s.cluster.site().topology().mend(one, others);
+                    s.cluster.site().topology().mend(others, one);
+                }
+            }
+        });
+    }
+
+    private static Scenario scenario(long seed) {
+        Scenario s = new Scenario(seed);
+        s.workload = new Components(ComponentsJob.CONTRACTION, 200);
+        return s;
+    }
+
+    private void warmUp(Scenario s) {
+        for (int window = 0; window < 3; window++) {
+            publish(s);
+        }
+        s.world.sleep(SETTLE_MILLIS);
+    }
+
+    private void publish(Scenario s) {
+        s.submit(nextWindow, 20);
+        s.clients.publish(nextWindow++);
+    }
+
+    private static int nodeOf(Scenario s, Victim kind) {
+        return switch (kind) {
+            case WORKER -> (s.clients.status().coordinator() + 1) % s.nodes;
+            case COORDINATOR -> s.clients.status().coordinator();
+            case METADATA_LEADER -> s.cluster.site().metadataLeader();
+        };
+    }
+
+    private static int partitionsOf(Scenario s, int node) {
+        return s.clients.status().nodes().stream()
+                .filter(status -> status.id() == node)
+                .mapToInt(ClusterStatus.NodeStatus::partitions)
+                .sum();
+    }
+}
