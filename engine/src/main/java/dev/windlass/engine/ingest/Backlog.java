@@ -81,10 +81,10 @@ public final class Backlog {
     void add(List<Part> parts, long position, long roomBytes) {
         for (Part part : parts) {
             if (isWanted(part, position)) {
-                enter(
-                        heapBytes() < roomBytes
-                                ? HeldPart.inHeap(position, part, memory)
-                                : HeldPart.onShelf(position, part, shelf));
+                List<HeldPart> held = heapBytes() < roomBytes
+                        ? HeldPart.compactly(position, part, memory)
+                        : List.of(HeldPart.onShelf(position, part, shelf));
+                held.forEach(this::enter);
             }
         }
         unbundleFirstWindows();
@@ -140,7 +140,7 @@ public final class Backlog {
                 index -> entries.get(index).position() >= pass.end().position());
         try {
             for (HeldPart entry : entries.subList(next, entries.size())) {
-                if (!pass.offer(entry.position(), entry.records(), entry.rowBytes(), entry.rows(), size)) {
+                if (!pass.offer(entry, size)) {
                     break;
                 }
             }

@@ -4,7 +4,6 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.protocol.InputMark;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** One partition's input to one pass, as far as it has been gathered. It is a stretch of the window's, in the order of the log. */
 public final class PassInput {
@@ -44,22 +43,25 @@ public final class PassInput {
      * @return whether none of them is left over
      */
     boolean offer(long position, Rows rows, PassSize size) {
-        return offer(position, rows.size(), rows.encodedBytes(), () -> rows, size);
+        return offer(
+                new HeldPart(position, 0, end.window(), end.window(), rows.size(), rows.encodedBytes(), 0, () -> rows),
+                size);
     }
 
     /** Like {@link #offer(long, Rows, PassSize)}, for rows that are fetched only if some are taken. */
-    boolean offer(long position, int records, long encodedBytes, Supplier<Rows> source, PassSize size) {
-        int from = position == end.position() ? end.rows() : 0;
-        if (position < end.position() || from == records) {
+    boolean offer(HeldPart part, PassSize size) {
+        int records = part.records();
+        int from = part.position() == end.position() ? end.rows() - part.firstRow() : 0;
+        if (part.position() < end.position() || from >= records) {
             return true;
         }
-        long rowBytes = Math.ceilDiv(encodedBytes, records);
+        long rowBytes = Math.ceilDiv(part.rowBytes(), records);
         long room = Math.max((size.bytes() - bytes) / rowBytes, size.leastRecords() - records());
         int count = Math.clamp(room, 0, records - from);
         if (count > 0) {
-            batches.add(count == records ? source.get() : range(source.get(), from, from + count));
+            batches.add(count == records ? part.rows().get() : range(part.rows().get(), from, from + count));
             bytes += count * rowBytes;
-            end = new InputMark(end.window(), position, from + count, end.records() + count);
+            end = new InputMark(end.window(), part.position(), part.firstRow() + from + count, end.records() + count);
         }
         return from + count == records;
     }

@@ -92,6 +92,11 @@ public final class MemoryAccount {
                 : bytes;
     }
 
+    /** Returns a size up to which arrays are packed closely. */
+    public long smallArrayBytes() {
+        return regionBytes > 1 ? regionBytes / 4 : Integer.MAX_VALUE;
+    }
+
     public long sizeOf(Rows rows) {
         return rows.heapBytes(this::sizeOfArray);
     }

@@ -20,6 +20,9 @@ public final class Cluster {
     /** Tests shrink the heap, for the sake of small passes, below the size of the answers by which they are checked. */
     private static final long LEAST_ACCOUNT_BYTES = 16 << 20;
 
+    /** So small that little data takes whole regions. */
+    private static final int REGION_BYTES = 4 << 10;
+
     private final Site site;
     private EngineSettings settings;
     private final Tuning tuning;
@@ -57,7 +60,7 @@ public final class Cluster {
         if (!process(node).isAlive()) {
             NodeProcess process = site.topology().machine(node).boot();
             scratches[node] = new SimScratch(site.meter(), process);
-            MemoryAccount memory = new MemoryAccount(accountBytes, 1);
+            MemoryAccount memory = new MemoryAccount(accountBytes, REGION_BYTES);
             platforms[node] = site.platformFor(process, scratches[node], pageBytes, memory);
             engines[node] = Node.start(node, settings, tuning, plan, platforms[node]);
         }
