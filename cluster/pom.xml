@@ -23,10 +23,14 @@
       <groupId>org.apache.bookkeeper</groupId>
       <artifactId>bookkeeper-server</artifactId>
       <version>4.18.2</version>
-      <!-- Its logging back end, shell, admin server and native TLS. -->
+      <!-- Its logging back end, shell, admin server, native TLS, and the index of its own storage. -->
       <exclusions>
         <exclusion>
           <groupId>org.apache.logging.log4j</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.rocksdb</groupId>
           <artifactId>*</artifactId>
         </exclusion>
         <exclusion>

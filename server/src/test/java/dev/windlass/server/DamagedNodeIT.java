@@ -11,10 +11,12 @@ import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,15 +32,12 @@ class DamagedNodeIT {
     private static final int OPEN_WINDOW = 3;
     private static final String LOSS = "has lost confirmed entries";
     private static final String LABELS = "/v1/labels?window=2";
-    private static final int JOURNAL_HEADER_BYTES = 512;
 
     private RunningCluster killed;
     private List<String> labels;
     private List<String> command;
     private Path log;
     private Path store;
-    private Path journal;
-    private byte[] whole;
 
     @BeforeEach
     void publishAndKill(@TempDir Path directory) throws IOException {
@@ -59,40 +58,40 @@ class DamagedNodeIT {
                     .map(JsonNode::asString)
                     .toList();
             log = Path.of(cluster.entry(0).get("log").asString());
-            store = Path.of(cluster.entry(0).get("data").asString()).resolve("ledgers/store-1");
+            store = Path.of(cluster.entry(0).get("data").asString()).resolve("ledgers/store-2");
         }
-        // As if the node had died before its first flush, so that the timing of flushes decides nothing.
-        DurableFiles.deleteTree(store.resolve("entries"));
-        journal = DurableFiles.list(store.resolve("journal/current")).getLast();
-        whole = Files.readAllBytes(journal);
+        // A small entry may have a second copy there, and the timing of checkpoints is to decide nothing.
+        for (Path journal : filesEndingIn(".journal")) {
+            Files.delete(journal);
+        }
     }
 
     @Test
-    void aJournalThatLostTheChangesOfAPublishedWindow() throws IOException {
-        Files.write(journal, Arrays.copyOf(whole, positionOf(account(2, LINKS_PER_WINDOW - 1)) + 1_000));
+    void filesThatLostTheChangesOfAPublishedWindow() throws IOException {
+        damage(account(2, LINKS_PER_WINDOW - 1), Arrays::copyOf);
 
         assertEveryStartEnds(Departure.STAY_DOWN, LOSS);
     }
 
     @Test
-    void aJournalThatLostAcknowledgedLinks() throws IOException {
-        Files.write(journal, Arrays.copyOf(whole, positionOf(account(OPEN_WINDOW, 0))));
+    void aFileThatLostAcknowledgedLinks() throws IOException {
+        damage(account(OPEN_WINDOW, 0), Arrays::copyOf);
 
         assertEveryStartEnds(Departure.STAY_DOWN, LOSS);
     }
 
     @Test
     void aFlippedBitInAnEntry() throws IOException {
-        flip(positionOf(account(OPEN_WINDOW, 0)), 0);
+        damage(account(OPEN_WINDOW, 0), (bytes, position) -> flip(bytes, position, 0));
 
         assertEveryStartEnds(Departure.STAY_DOWN, LOSS);
     }
 
     @Test
     void aFlippedBitInALength() throws IOException {
-        flip(JOURNAL_HEADER_BYTES, 6);
+        damage(account(OPEN_WINDOW, 0), (bytes, position) -> flip(bytes, lengthOfRecordAt(bytes, position), 6));
 
-        assertEveryStartEnds(1, journal.getFileName() + " is damaged at byte " + JOURNAL_HEADER_BYTES);
+        assertEveryStartEnds(Departure.STAY_DOWN, LOSS);
     }
 
     /** As when a volume is not mounted. The starts without it must do no harm. */
@@ -147,16 +146,40 @@ class DamagedNodeIT {
         }
     }
 
-    private void flip(int position, int bit) throws IOException {
-        byte[] damaged = whole.clone();
-        damaged[position] ^= (byte) (1 << bit);
-        Files.write(journal, damaged);
+    /** Changes each ledger that names an account, given its bytes and where the name is. */
+    private void damage(String account, BiFunction<byte[], Integer, byte[]> change) throws IOException {
+        int damaged = 0;
+        for (Path file : filesEndingIn(".ledger")) {
+            byte[] bytes = Files.readAllBytes(file);
+            int position = new String(bytes, ISO_8859_1).indexOf(account);
+            if (position >= 0) {
+                Files.write(file, change.apply(bytes, position));
+                damaged++;
+            }
+        }
+        assertThat(damaged).isPositive();
     }
 
-    private int positionOf(String account) {
-        int position = new String(whole, ISO_8859_1).indexOf(account);
-        assertThat(position).isPositive();
-        return position;
+    private List<Path> filesEndingIn(String suffix) throws IOException {
+        return DurableFiles.list(store).stream()
+                .filter(file -> file.toString().endsWith(suffix))
+                .toList();
+    }
+
+    private static byte[] flip(byte[] bytes, int position, int bit) {
+        bytes[position] ^= (byte) (1 << bit);
+        return bytes;
+    }
+
+    /** A record is a checksum, a length, and so many bytes. */
+    private static int lengthOfRecordAt(byte[] file, int position) {
+        int length = Integer.BYTES;
+        for (int next = length;
+                next < position;
+                next += 2 * Integer.BYTES + ByteBuffer.wrap(file).getInt(next)) {
+            length = next;
+        }
+        return length;
     }
 
     private static List<String> rowsOf(Answer answer) {

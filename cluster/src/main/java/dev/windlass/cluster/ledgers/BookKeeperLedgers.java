@@ -94,9 +94,7 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
-    public void setThrifty(boolean thrifty) {
-        supervisor.setThrifty(thrifty);
-    }
+    public void setThrifty(boolean thrifty) {}
 
     @Override
     public void setCatchingUp(boolean catchingUp) {

@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 final class BookieSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BookieSupervisor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
-    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
     private static final Duration HOPELESS_INTERVAL = Duration.ofSeconds(3);
     private static final int FAILURES_BEFORE_SETTING_ASIDE = 3;
 
@@ -36,7 +35,6 @@ final class BookieSupervisor implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private final RareLog waiting = new RareLog(LOG);
     private volatile @Nullable Run run;
-    private volatile boolean thrifty;
     private volatile boolean catchingUp = true;
 
     /** How many times in a row the store has failed for a reason other than a full disk. */
@@ -69,10 +67,6 @@ final class BookieSupervisor implements AutoCloseable {
             noteFailure(e);
         }
         thread.start();
-    }
-
-    void setThrifty(boolean wanted) {
-        thrifty = wanted;
     }
 
     void setCatchingUp(boolean busy) {
@@ -121,16 +115,11 @@ final class BookieSupervisor implements AutoCloseable {
     private void check(Run current) {
         try {
             current.bookie().requireHealthy();
-            current.bookie().collectGarbage(peers.config().spaced(COLLECTION_INTERVAL), thrifty || space.isFull());
             if (current.repairer().isComplete()) {
                 directory.discardDamagedStore();
             }
         } catch (IOException e) {
             noteFailure(e);
-            if (OpenIndexes.isCorruption(e)) {
-                // Such a store would open again, and fail again at its next compaction.
-                failures = FAILURES_BEFORE_SETTING_ASIDE;
-            }
             stopRun();
         }
     }
@@ -177,13 +166,13 @@ final class BookieSupervisor implements AutoCloseable {
 
     private void startRun(Set<Long> held) throws IOException, InterruptedException {
         Repairer repairer = new Repairer(peers, catalog, client, held, () -> catchingUp);
-        LocalBookie bookie = new LocalBookie(fault -> {
+        LocalBookie bookie = new LocalBookie(peers.config(), directory, catalog, space, fault -> {
             client.noteLocalFault(fault);
             repairer.suspect(fault.ledgerId());
         });
         try {
-            directory.loadNativeLibraries();
-            repairer.start(bookie.start(peers.config(), directory.store(), catalog, space));
+            directory.loadNativeLibrary();
+            repairer.start(bookie.start(held));
             run = new Run(bookie, repairer);
             failures = 0;
         } catch (IOException | InterruptedException | RuntimeException e) {

@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Optional;
 
@@ -23,6 +25,11 @@ final class ClientThread extends MultiThreadIoEventLoopGroup {
         tls.map(BookieTls::upgrade).ifPresent(connection.pipeline()::addFirst);
         return super.register(connection).addListener(registration -> {
             if (registration.isSuccess() && connection.isOpen()) {
+                // By default an answer of megabytes is copied again and again as it arrives.
+                connection
+                        .pipeline()
+                        .get(LengthFieldBasedFrameDecoder.class)
+                        .setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
                 SurplusAnswers.freeIn(connection.pipeline());
             }
         });

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Decides when the disk is full. The limit is in bytes and not a share of the disk, since a large disk that is 95% full
  * has plenty of room.
  *
- * @param reserveBytes is kept free, for flushing what has been confirmed, for sealing, for compaction and for ZooKeeper
+ * @param reserveBytes is kept free, for replaying the journal, for sealing and for ZooKeeper
  */
 public record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
     private static final long MAX_RESERVE_BYTES = 512L << 20;
@@ -18,9 +18,9 @@ public record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
         return new DiskSpace(file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / 4));
     }
 
-    /** The files being written cannot be freed, so on a small disk they must be small, or it would stay full. */
-    long fileMib() {
-        return Math.max(2, (reserveBytes >> 20) / 16);
+    /** Returns the size at which the journal is emptied. A start after a crash must have room to write it again. */
+    long journalBytes() {
+        return reserveBytes / 32;
     }
 
     /** Returns what can be written before the disk is full. */

@@ -57,7 +57,7 @@ final class Entries {
 
     /** Tells whether an entry, as a bookie stores it, matches its checksum. */
     static boolean isIntact(ByteBuf stored) {
-        if (stored.readableBytes() < DigestManager.METADATA_LENGTH) {
+        if (stored.readableBytes() < DigestManager.METADATA_LENGTH + Integer.BYTES) {
             return false;
         }
         try {

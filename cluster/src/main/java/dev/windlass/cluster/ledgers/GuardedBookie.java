@@ -1,66 +1,49 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.windlass.cluster.RareLog;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.bookie.BookieImpl;
-import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.BookieException.LedgerFencedException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
-import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookieRequestHandler;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
-import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.slf4j.LoggerFactory;
 
-/** A bookie that trusts its disk neither to remember which ledgers are sealed nor to return what it was given. */
-final class GuardedBookie extends BookieImpl {
+/**
+ * Serves BookKeeper's requests from a {@link LedgerStore}. It trusts the disk neither to remember which ledgers are sealed nor to
+ * return what it was given.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Outcomes go to the callbacks.
+final class GuardedBookie extends MinimalBookie {
     private static final double CHECKED_BYTES_PER_CORE_SECOND = 128 << 20;
+
     /** Finding an entry takes about as long as reading this many bytes. */
     private static final int LOOKUP_COST_BYTES = 4 << 10;
 
     private final RateLimiter checkPace = RateLimiter.create(
             CHECKED_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors());
-    private final RareLog readFailures = new RareLog(LoggerFactory.getLogger(GuardedBookie.class));
+    private final RareLog failures = new RareLog(LoggerFactory.getLogger(GuardedBookie.class));
+    private final LedgerStore store;
     private final Catalog catalog;
     private final DiskSpace space;
     private final Consumer<ReadFault> onFault;
 
     /** Whether the catalog had each ledger as open when this bookie first heard from its writer. */
-    private final Map<Long, CompletableFuture<Boolean>> admitted = new ConcurrentHashMap<>();
+    private final Map<StoredLedger, CompletableFuture<Boolean>> admitted =
+            new MapMaker().weakKeys().makeMap();
 
-    GuardedBookie(
-            ServerConfiguration settings,
-            CheckedStorage storage,
-            LedgerDirsManager directories,
-            ByteBufAllocator allocator,
-            Catalog catalog,
-            DiskSpace space,
-            Consumer<ReadFault> onFault)
-            throws IOException, InterruptedException, BookieException {
-        super(
-                settings,
-                null,
-                storage,
-                directories.getDiskChecker(),
-                directories,
-                directories,
-                NullStatsLogger.INSTANCE,
-                allocator,
-                BookieServiceInfo.NO_INFO);
+    GuardedBookie(LedgerStore store, Catalog catalog, DiskSpace space, Consumer<ReadFault> onFault) {
+        this.store = store;
         this.catalog = catalog;
         this.space = space;
         this.onFault = onFault;
-        storage.registerLedgerDeletionListener(admitted::remove);
     }
 
     /**
@@ -68,113 +51,149 @@ final class GuardedBookie extends BookieImpl {
      * once for each ledger, or a writer that wakes from a long pause could have entries confirmed that nobody will read.
      */
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the callback.
-    public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object connection, byte[] key)
-            throws IOException, BookieException, InterruptedException {
-        long ledgerId = Entries.ledgerIdOf(entry);
-        long entryId = Entries.entryIdOf(entry);
-        CompletableFuture<Boolean> open = admitted.computeIfAbsent(ledgerId, this::isOpen);
-        if (open.state() == CompletableFuture.State.SUCCESS && open.resultNow()) {
-            super.addEntry(entry, ackBeforeSync, callback, connection, key);
-            return;
+    public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object connection, byte[] key) {
+        Add add = new Add(entry, callback, (BookieRequestHandler) connection);
+        StoredLedger ledger = store.ledger(add.ledgerId);
+        CompletableFuture<Boolean> open = admitted.computeIfAbsent(ledger, this::isOpen);
+        Runnable decide = () -> add.run(() -> {
+            if (open.isCompletedExceptionally() || !open.resultNow()) {
+                admitted.remove(ledger, open);
+                if (open.isCompletedExceptionally()) {
+                    return CompletableFuture.failedFuture(open.exceptionNow());
+                }
+                throw new LedgerFencedException();
+            }
+            return store.append(ledger, entry);
+        });
+        if (open.isDone()) {
+            decide.run();
+        } else {
+            open.whenCompleteAsync((_, _) -> decide.run(), add.connection.ctx().executor());
         }
-        BookieRequestHandler handler = (BookieRequestHandler) connection;
-        open.whenCompleteAsync(
-                (isOpen, failure) -> {
-                    int code;
-                    if (failure == null && isOpen) {
-                        code = addAdmitted(entry, callback, handler, key);
-                    } else {
-                        admitted.remove(ledgerId, open);
-                        entry.release();
-                        boolean sealed = failure == null || Futures.isDeletedLedger(failure);
-                        code = sealed ? BookieProtocol.EFENCED : BookieProtocol.EIO;
-                    }
-                    if (code != BookieProtocol.EOK) {
-                        callback.writeComplete(code, ledgerId, entryId, null, handler);
-                        handler.flushPendingResponse();
-                    }
-                },
-                handler.ctx().executor());
     }
 
-    /** Reports an entry that it cannot read for repair, and fails the read so that the client asks another bookie. */
     @Override
-    public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
-        try {
-            return readIntact(ledgerId, entryId);
-        } catch (NoLedgerException | NoEntryException e) {
-            throw e;
-        } catch (IOException e) {
-            boolean damaged = e instanceof DamagedEntryException || OpenIndexes.isCorruption(e);
-            readFailures.warn("The bookie could not read entry %d of ledger %d: %s".formatted(entryId, ledgerId, e));
-            onFault.accept(new ReadFault(ledgerId, entryId, damaged, ExceptionUtils.getRootCauseMessage(e)));
-            throw e;
-        }
+    public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object connection, byte[] key) {
+        new Add(entry, callback, (BookieRequestHandler) connection).run(() -> store.restore(entry));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> fenceLedger(long ledgerId, byte[] key) throws IOException {
+        return store.fence(ledgerId).thenApply(_ -> true);
+    }
+
+    @Override
+    public ByteBuf readEntry(long ledgerId, long entryId) throws IOException {
+        return entryId == BookieProtocol.LAST_ADD_CONFIRMED ? readLast(ledgerId) : readOrReport(ledgerId, entryId);
     }
 
     /** It may sleep, so that checking all of a node's data leaves most of its CPU to the engine. */
     boolean holdsIntact(long ledgerId, long entryId) {
         try {
-            ByteBuf entry = readIntact(ledgerId, entryId);
+            ByteBuf entry = store.read(ledgerId, entryId);
             int bytes = entry.readableBytes();
             entry.release();
             checkPace.acquire(bytes + LOOKUP_COST_BYTES);
             return true;
-        } catch (IOException | BookieException _) {
+        } catch (IOException _) {
             return false;
         }
     }
 
-    /** A bookie cleans up after a failed start only if it already counts as running. */
-    @Override
-    public synchronized void start() {
-        getStateManager().initState();
-        super.start();
-    }
-
-    /** Keeps two threads from both shutting it down, which the journal's end would otherwise cause. */
-    @Override
-    public boolean isRunning() {
-        return super.isRunning() && !getStateManager().isShuttingDown();
+    /** Tells whether a ledger is closed and its file is as long as all its entries, which takes no read. */
+    boolean seemsWhole(LedgerMetadata ledger) {
+        return ledger.isClosed() && store.bytesOf(ledger.getLedgerId()) > ledger.getLength();
     }
 
     @Override
     public boolean isReadOnly() {
-        return super.isReadOnly() || space.isFull();
+        return space.isFull();
     }
 
     @Override
     public boolean isAvailableForHighPriorityWrites() {
-        return super.isAvailableForHighPriorityWrites() && space.hasRoomToSeal();
+        return space.hasRoomToSeal();
     }
 
-    private CompletableFuture<Boolean> isOpen(long ledgerId) {
-        return catalog.read(ledgerId).thenApply(record -> record.getValue().getState() == LedgerMetadata.State.OPEN);
+    private CompletableFuture<Boolean> isOpen(StoredLedger ledger) {
+        return catalog.read(ledger.id())
+                .thenApply(record -> record.getValue().getState() == LedgerMetadata.State.OPEN)
+                .exceptionallyCompose(failure -> Futures.isDeletedLedger(failure)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
     }
 
-    private int addAdmitted(ByteBuf entry, WriteCallback callback, BookieRequestHandler handler, byte[] key) {
+    /** Sealing reads on from what this entry says was confirmed, so an earlier one serves as well as one that is damaged. */
+    private ByteBuf readLast(long ledgerId) throws IOException {
+        long entryId = store.lastEntryBefore(ledgerId, Long.MAX_VALUE);
+        while (true) {
+            try {
+                return readOrReport(ledgerId, entryId);
+            } catch (DamagedEntryException e) {
+                entryId = store.lastEntryBefore(ledgerId, entryId);
+                if (entryId < 0) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Reports an entry that it cannot read for repair, and fails the read so that the client asks another bookie. */
+    private ByteBuf readOrReport(long ledgerId, long entryId) throws IOException {
         try {
-            super.addEntry(entry, false, callback, handler, key);
-            return BookieProtocol.EOK;
-        } catch (BookieException.LedgerFencedException | BookieException.LedgerFencedAndDeletedException _) {
-            return BookieProtocol.EFENCED;
-        } catch (IOException | BookieException | InterruptedException | RuntimeException _) {
-            return BookieProtocol.EIO;
+            return store.read(ledgerId, entryId);
+        } catch (NoLedgerException | NoEntryException e) {
+            throw e;
+        } catch (IOException e) {
+            String cause = ExceptionUtils.getRootCauseMessage(e);
+            failures.warn("The bookie could not read entry %d of ledger %d: %s".formatted(entryId, ledgerId, cause));
+            onFault.accept(new ReadFault(ledgerId, entryId, e instanceof DamagedEntryException, cause));
+            throw e;
         }
     }
 
-    private ByteBuf readIntact(long ledgerId, long entryId) throws IOException, BookieException {
-        ByteBuf entry;
-        try {
-            entry = super.readEntry(ledgerId, entryId);
-        } catch (RuntimeException e) {
-            throw new IOException("Entry " + entryId + " of ledger " + ledgerId + " cannot be read", e);
+    private interface Write {
+        CompletableFuture<Void> begin() throws IOException, LedgerFencedException;
+    }
+
+    /** One request to add an entry, whose buffer it releases. */
+    private final class Add {
+        private final ByteBuf entry;
+        private final long ledgerId;
+        private final long entryId;
+        private final WriteCallback callback;
+        private final BookieRequestHandler connection;
+
+        Add(ByteBuf entry, WriteCallback callback, BookieRequestHandler connection) {
+            this.entry = entry;
+            this.ledgerId = Entries.ledgerIdOf(entry);
+            this.entryId = Entries.entryIdOf(entry);
+            this.callback = callback;
+            this.connection = connection;
         }
-        if (!Entries.isIntact(entry)) {
-            entry.release();
-            throw new DamagedEntryException(ledgerId, entryId);
+
+        void run(Write write) {
+            try {
+                if (entryId < 0 || entryId >= Integer.MAX_VALUE || !Records.isBodyLength(entry.readableBytes())) {
+                    answer(BookieProtocol.EBADREQ);
+                    return;
+                }
+                write.begin()
+                        .whenComplete(
+                                (_, failure) -> answer(failure == null ? BookieProtocol.EOK : BookieProtocol.EIO));
+            } catch (LedgerFencedException _) {
+                answer(BookieProtocol.EFENCED);
+            } catch (IOException | RuntimeException e) {
+                failures.warn("The bookie could not store entry %d of ledger %d: %s".formatted(entryId, ledgerId, e));
+                answer(BookieProtocol.EIO);
+            } finally {
+                entry.release();
+            }
         }
-        return entry;
+
+        private void answer(int code) {
+            callback.writeComplete(code, ledgerId, entryId, null, connection);
+            connection.flushPendingResponse();
+        }
     }
 }

@@ -1,10 +1,14 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.ledgers.Entries.Entry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +19,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.ClientContext;
 import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
-import org.apache.bookkeeper.client.api.OpenBuilder;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.client.api.WriteHandle;
@@ -32,7 +36,13 @@ import org.apache.commons.lang3.reflect.FieldUtils;
 final class LedgerClient implements AutoCloseable {
     private static final int BATCH_ENTRIES = 4_096;
     static final int BATCH_BYTES = 3 << 20;
+    private static final int MAX_KEPT_HANDLES = 256;
     private static final Method READ_BATCH = batchReadMethod();
+    private static final Constructor<?> NEW_READ_HANDLE = readHandleConstructor();
+
+    /** A standby reads the same ledger after every pass. */
+    private final Cache<Long, ReadHandle> openedLately =
+            CacheBuilder.newBuilder().maximumSize(MAX_KEPT_HANDLES).build();
 
     /** Bounds the memory that copying takes. */
     private final Semaphore batchesInFlight = new Semaphore(3);
@@ -53,6 +63,7 @@ final class LedgerClient implements AutoCloseable {
         try {
             bookKeeper = BookKeeper.forConfig(ClientSettings.of(peers, catalog))
                     .eventLoopGroup(ioThread)
+                    .allocator(DirectBuffers.POOL)
                     .build();
         } catch (BKException e) {
             throw new IOException("Cannot start the ledger client", e);
@@ -85,9 +96,20 @@ final class LedgerClient implements AutoCloseable {
                 .execute();
     }
 
-    /** Opens a ledger as it is. A handle for reading holds nothing that needs closing. */
+    /** Opens a ledger as the catalog has it now. A handle for reading holds nothing that needs closing. */
     CompletableFuture<ReadHandle> open(long ledgerId) {
-        return opening(ledgerId).withRecovery(false).execute();
+        openedLately.invalidate(ledgerId);
+        return catalog.read(ledgerId).thenApply(record -> {
+            ReadHandle handle = newReadHandle(record);
+            openedLately.put(ledgerId, handle);
+            return handle;
+        });
+    }
+
+    /** Like {@link #open}, but the ledger's copies may have moved since. A read then fails, or finds the same entries elsewhere. */
+    CompletableFuture<ReadHandle> openAsLastSeen(long ledgerId) {
+        ReadHandle kept = openedLately.getIfPresent(ledgerId);
+        return kept != null ? CompletableFuture.completedFuture(kept) : open(ledgerId);
     }
 
     CompletableFuture<ReadHandle> seal(long ledgerId) {
@@ -95,7 +117,11 @@ final class LedgerClient implements AutoCloseable {
             if (!record.getValue().isClosed()) {
                 LedgerRecords.lastNodes(record.getValue()).forEach(this::callRoll);
             }
-            return opening(ledgerId)
+            return bookKeeper
+                    .newOpenLedgerOp()
+                    .withLedgerId(ledgerId)
+                    .withDigestType(Entries.CHECKSUM)
+                    .withPassword(new byte[0])
                     .withRecovery(true)
                     .execute()
                     .exceptionallyCompose(failure -> soleCopies.explainSeal(record.getValue(), failure));
@@ -194,14 +220,6 @@ final class LedgerClient implements AutoCloseable {
         }
     }
 
-    private OpenBuilder opening(long ledgerId) {
-        return bookKeeper
-                .newOpenLedgerOp()
-                .withLedgerId(ledgerId)
-                .withDigestType(Entries.CHECKSUM)
-                .withPassword(new byte[0]);
-    }
-
     /**
      * Sealing asks the bookies in turn whether an entry exists, and would wait out a paused one. A bookie answers this
      * question before the fence that follows it, so the two that are fenced first are then asked first.
@@ -259,6 +277,42 @@ final class LedgerClient implements AutoCloseable {
             method.setAccessible(true);
             return method;
         } catch (NoSuchMethodException e) {
+            throw new LinkageError("BookKeeper's client has changed", e);
+        }
+    }
+
+    /**
+     * The public way to open a ledger also fetches its whole last entry from every bookie, to learn what is confirmed. Our readers know
+     * that already.
+     */
+    private ReadHandle newReadHandle(Versioned<LedgerMetadata> record) {
+        try {
+            return (ReadHandle) NEW_READ_HANDLE.newInstance(
+                    bookKeeper.getClientCtx(),
+                    record.getValue().getLedgerId(),
+                    record,
+                    BookKeeper.DigestType.fromApiDigestType(Entries.CHECKSUM),
+                    /* password */ new byte[0],
+                    /* watchImmediately */ false);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(
+                    "Cannot open ledger " + record.getValue().getLedgerId(), e);
+        }
+    }
+
+    private static Constructor<?> readHandleConstructor() {
+        try {
+            Constructor<?> constructor = Class.forName("org.apache.bookkeeper.client.ReadOnlyLedgerHandle")
+                    .getDeclaredConstructor(
+                            ClientContext.class,
+                            long.class,
+                            Versioned.class,
+                            BookKeeper.DigestType.class,
+                            byte[].class,
+                            boolean.class);
+            constructor.setAccessible(true);
+            return constructor;
+        } catch (ReflectiveOperationException e) {
             throw new LinkageError("BookKeeper's client has changed", e);
         }
     }

@@ -34,7 +34,7 @@ class LedgerReader implements Ledgers.Reader {
 
     /** The ledger's own record may not say yet that these entries are confirmed, so the caller's word is taken. */
     static CompletableFuture<Ledgers.Reader> peek(LedgerClient client, long ledgerId, int entries) {
-        return client.open(ledgerId).thenApply(handle -> new LedgerReader(client, handle) {
+        return client.openAsLastSeen(ledgerId).thenApply(handle -> new LedgerReader(client, handle) {
             @Override
             public int size() {
                 return entries;

@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     private final WriteHandle handle;
 
     /** Present if there is no other copy to show that this one has lost its end. See {@link SoleCopies}. */
-    private final Optional<ConfirmedEnd> confirmedEnd;
+    private final Optional<GroupCommit> confirmedEnd;
 
     private final AtomicLong started = new AtomicLong();
     private final AtomicLong finished = new AtomicLong();
@@ -33,7 +34,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         this.handle = handle;
         LedgerMetadata ledger = handle.getLedgerMetadata();
         this.confirmedEnd = LedgerRecords.hasOneCopy(ledger)
-                ? Optional.of(new ConfirmedEnd(entryId -> catalog.noteConfirmed(ledger, entryId)))
+                ? Optional.of(new GroupCommit(entryId -> catalog.noteConfirmed(ledger, entryId)))
                 : Optional.empty();
     }
 
@@ -62,7 +63,8 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
             return failedFuture(new IllegalStateException("Ledger " + id() + " is closed"));
         }
         started.incrementAndGet();
-        return handle.appendAsync(entry)
+        // Each connection would make a copy of its own outside the heap.
+        return handle.appendAsync(DirectBuffers.POOL.directBuffer(entry.length).writeBytes(entry))
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .thenCompose(
                         entryId -> confirmedEnd.map(end -> end.include(entryId)).orElse(DONE))

@@ -170,9 +170,10 @@ final class Repairer implements AutoCloseable {
 
     private void glanceAt(GuardedBookie bookie, Versioned<LedgerMetadata> record) {
         long ledgerId = record.getValue().getLedgerId();
-        boolean holdsEnds = LedgerRecords.finishedFragments(record.getValue(), self).stream()
-                .allMatch(fragment ->
-                        fragment.first() >= fragment.end() || bookie.holdsIntact(ledgerId, fragment.end() - 1));
+        boolean holdsEnds = bookie.seemsWhole(record.getValue())
+                || LedgerRecords.finishedFragments(record.getValue(), self).stream()
+                        .allMatch(fragment ->
+                                fragment.first() >= fragment.end() || bookie.holdsIntact(ledgerId, fragment.end() - 1));
         (holdsEnds ? unread : requested).add(ledgerId);
     }
 

@@ -9,20 +9,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.apache.bookkeeper.common.util.nativelib.NativeUtils;
-import org.rocksdb.NativeLibraryLoader;
 
 /**
  * The files of this node's bookie.
  *
  * <pre>
  * cluster-NAME   an empty file, named for the cluster whose catalog describes the store
- * store-1/       BookKeeper's journal, entry logs and index; the number is the format's version
+ * store-2/       see {@link LedgerStore}; the number is the format's version
+ * store-1/       the store of an earlier release, until it has been {@linkplain EntryLogImport imported}
  * damaged/       a store that would not start, kept until its copies have been made again
  * </pre>
  */
 final class StoreDirectory {
     private static final String STORE_PREFIX = "store-";
-    private static final String STORE = STORE_PREFIX + 1;
+    private static final String STORE = STORE_PREFIX + 2;
+    private static final String OLD_STORE = STORE_PREFIX + 1;
 
     private final Path root;
 
@@ -38,7 +39,7 @@ final class StoreDirectory {
         }
         for (Path file : DurableFiles.list(root)) {
             String name = file.getFileName().toString();
-            if (name.startsWith(STORE_PREFIX) && !name.equals(STORE)) {
+            if (name.startsWith(STORE_PREFIX) && !name.equals(STORE) && !name.equals(OLD_STORE)) {
                 throw new IOException(file + " was written by a newer version of Windlass");
             }
         }
@@ -49,12 +50,22 @@ final class StoreDirectory {
         return root.resolve(STORE);
     }
 
+    /** Returns where the store of an earlier release is, if there is one. It is moved into the new, so that both are set aside as one. */
+    Path takeOldStore() throws IOException {
+        Path taken = store().resolve(OLD_STORE);
+        if (Files.exists(root.resolve(OLD_STORE))) {
+            DurableFiles.rename(root.resolve(OLD_STORE), taken);
+            DurableFiles.sync(root);
+        }
+        return taken;
+    }
+
     Path damaged() {
         return root.resolve("damaged");
     }
 
-    /** The libraries would unpack themselves into the temporary directory, and stay there when the node is killed. */
-    void loadNativeLibraries() throws IOException {
+    /** BookKeeper's library for checksums would unpack itself into the temporary directory, and stay there when the node is killed. */
+    void loadNativeLibrary() throws IOException {
         Path directory = root.resolve("native");
         Files.createDirectories(directory);
         try {
@@ -81,6 +92,5 @@ final class StoreDirectory {
         System.setProperty(NativeUtils.TEMP_WORKDIR_PROPERTY_NAME, directory);
         // The first checksum loads its library.
         Crc32cIntChecksum.computeChecksum(Unpooled.wrappedBuffer(new byte[1]));
-        NativeLibraryLoader.getInstance().loadLibrary(directory);
     }
 }

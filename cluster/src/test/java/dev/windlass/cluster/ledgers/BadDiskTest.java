@@ -6,11 +6,9 @@ import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -53,6 +51,22 @@ class BadDiskTest {
                 bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
             }
             return bytes;
+        }
+    }
+
+    /** A part of a record, and where one of its bytes is, counted from the ledger's id. */
+    enum Part {
+        CHECKSUM_OF_HEAD(-8),
+        HIGH_BYTE_OF_LENGTH(-4),
+        LOW_BYTE_OF_LENGTH(-1),
+        LEDGER_ID(7),
+        ENTRY_ID(15),
+        CHECKSUM(32);
+
+        private final int offset;
+
+        Part(int offset) {
+            this.offset = offset;
         }
     }
 
@@ -125,40 +139,52 @@ class BadDiskTest {
                 () -> Files.notExists(cluster.dataDir(2).resolve("ledgers/damaged")));
     }
 
-    /** Replaying it would run out of memory, so the store must be given up before that. */
-    @Test
-    void aStoreWithADamagedLengthInItsJournalIsRefilled() throws Exception {
-        cluster.stopAndDropJournal(2);
-        cluster.start(2);
-        List<Long> ledgers = List.of(write(cluster.node(0), 60).id());
+    /** The repair leaves the damaged bytes in the file, and each later start meets them again. */
+    @ParameterizedTest
+    @EnumSource
+    void aRepairedCopyStaysWhole(Part damaged) throws Exception {
+        long ledgerId = cluster.writeAndClose(30);
         cluster.stop(2);
-        Path store = cluster.dataDir(2).resolve("ledgers/store-1");
-        Files.delete(store.resolve("entries/current/lastMark"));
-        Path journal = DurableFiles.list(store.resolve("journal/current")).getFirst();
-        byte[] bytes = Files.readAllBytes(journal);
-        ByteBuffer.wrap(bytes).putInt(512, Integer.MAX_VALUE);
-        Files.write(journal, bytes);
+        cluster.flipBit(2, Samples.storedIds(ledgerId, 10), damaged.offset);
+        cluster.start(2);
+        cluster.awaitComplete();
+
+        cluster.stop(0, 1, 2);
         cluster.start(2);
 
-        assertNodeTwoAloneHolds(ledgers, 60);
+        assertHolds(cluster.node(2).seal(ledgerId).join(), 30);
     }
 
-    /** The store opens its parts in turn, so those before the damaged one are open when it fails. */
-    @ParameterizedTest
-    @ValueSource(strings = {"/current/ledgers/MANIFEST-", "/current/locations/MANIFEST-", "/current/locations/CURRENT"})
-    void aStoreThatOpensOnlyInPartIsRefilled(String damagedName) throws Exception {
+    /** If they denied the entry, they would outvote the only node that has it. */
+    @Test
+    void twoDamagedCopiesOfItsLastEntryDoNotCutALedgerShort() throws Exception {
+        long ledgerId = write(cluster.node(0), 10).id();
+        cluster.stop(0, 1, 2);
+        for (int node : new int[] {0, 1}) {
+            cluster.flipBit(node, Samples.storedIds(ledgerId, 10), Part.CHECKSUM.offset);
+        }
+
+        cluster.start(0, 1);
+        assertThatThrownBy(cluster.node(0).seal(ledgerId)::join).hasCauseInstanceOf(BKException.class);
+        cluster.start(2);
+
+        cluster.awaitComplete();
+        cluster.stopAllBut(0);
+        assertHolds(cluster.node(0).seal(ledgerId).join(), 10);
+    }
+
+    @Test
+    void aStoreThatNeverOpensIsRefilled() throws Exception {
         List<Long> ledgers = List.of(write(cluster.node(0), 60).id());
         cluster.stop(2);
-        List<Path> damaged = cluster.files(2).stream()
-                .filter(file -> file.toString().contains(damagedName))
-                .toList();
-        assertThat(damaged).isNotEmpty();
-        for (Path file : damaged) {
-            Damage.BITS_FLIPPED.applyTo(file);
-        }
+        Files.createDirectory(cluster.dataDir(2).resolve("ledgers/store-2/9.journal"));
+
         cluster.start(2);
 
         assertNodeTwoAloneHolds(ledgers, 60);
+        TestCluster.await(
+                "the damaged store is gone",
+                () -> Files.notExists(cluster.dataDir(2).resolve("ledgers/damaged")));
     }
 
     @ParameterizedTest
@@ -171,9 +197,9 @@ class BadDiskTest {
         cluster.awaitComplete();
 
         // The node is running, and reads from its own bookie first.
-        List<Path> entryLogs = cluster.entryLogs(2);
-        assertThat(entryLogs).isNotEmpty();
-        for (Path file : entryLogs) {
+        List<Path> ledgerFiles = cluster.ledgerFiles(2);
+        assertThat(ledgerFiles).isNotEmpty();
+        for (Path file : ledgerFiles) {
             damage.applyTo(file);
         }
         ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 60));
@@ -215,7 +241,7 @@ class BadDiskTest {
     @Test
     void aNewerStoreIsRefused() throws Exception {
         cluster.stop(2);
-        Files.createDirectory(cluster.dataDir(2).resolve("ledgers/store-2"));
+        Files.createDirectory(cluster.dataDir(2).resolve("ledgers/store-3"));
 
         assertThatThrownBy(() -> cluster.open(2)).hasMessageContaining("newer version");
     }

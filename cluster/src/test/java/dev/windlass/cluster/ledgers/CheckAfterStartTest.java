@@ -15,7 +15,7 @@ class CheckAfterStartTest {
     void onlyLedgersThatSeemWholeWaitForTheEngine(@TempDir Path root) throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             long damaged = cluster.writeAndClose(ENTRIES);
-            cluster.stopAndDropJournal(2);
+            cluster.stop(2);
             cluster.flipBit(2, Samples.storedIds(damaged, 10), 32);
             cluster.backUp(2);
             cluster.start(2);

@@ -6,14 +6,19 @@ import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.engine.platform.Ledgers;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +49,29 @@ class NodeFailureTest {
             assertThat(cluster.holders(writer.id())).containsExactlyInAnyOrder(0, 1, 2);
             assertHolds(cluster.node(2).seal(writer.id()).join(), 60);
             assertThat(cluster.temporaryDirectory()).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void appendsThatMeetAFailureHoldNoMemory() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4)) {
+            cluster.spawn(2, 3);
+            cluster.start(0, 1);
+            cluster.node(0).avoid(Set.of(3));
+            Ledgers.Writer moved = write(cluster.node(0), 0);
+            cluster.node(0).avoid(Set.of());
+            long before = DirectBuffers.POOL.pinnedDirectMemory();
+
+            cluster.pause(2);
+            appendMegabytes(moved).join();
+            cluster.kill(2);
+            cluster.pause(3);
+            CompletableFuture<Void> stuck = appendMegabytes(moved);
+            cluster.kill(3);
+            assertThatThrownBy(stuck::join).hasCauseInstanceOf(BKException.class);
+
+            TestCluster.await(
+                    "the entries are freed", () -> DirectBuffers.POOL.pinnedDirectMemory() - before < 1 << 20);
         }
     }
 
@@ -91,12 +119,12 @@ class NodeFailureTest {
     }
 
     @Test
-    void anEntryThatACrashToreInTwoJournalsDoesNotBlockSealing() throws Exception {
+    void anEntryThatACrashToreOnTwoNodesDoesNotBlockSealing() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             long ledgerId = write(cluster.node(0), 5).id();
             cluster.stop(0, 1, 2);
             for (int node : new int[] {0, 1}) {
-                appendTornEntry(cluster.files(node), ledgerId, Entries.FIRST_ENTRY_ID + 5);
+                appendTornEntry(cluster.fileOf(node, ledgerId), ledgerId, Entries.FIRST_ENTRY_ID + 5);
             }
 
             cluster.startAll();
@@ -161,7 +189,7 @@ class NodeFailureTest {
             int znodesWhenEmpty = cluster.znodes();
             Ledgers.Writer kept = cluster.node(0).create(Samples.OWNER).join();
             List<Long> deleted = new ArrayList<>();
-            // About 60 MB, with the entries that are kept spread through every file.
+            // About 60 MB, of which 4 are kept.
             for (int round = 0; round < 20; round++) {
                 append(kept, 10);
                 deleted.add(write(cluster.node(1), 300).id());
@@ -169,7 +197,6 @@ class NodeFailureTest {
             assertThat(bytesOf(cluster.files(2))).isGreaterThan(40L << 20);
             deleted.forEach(ledgerId -> cluster.node(2).delete(ledgerId).join());
 
-            // What is left is the journal and the entry log that are being written.
             TestCluster.await("space is freed", () -> bytesOf(cluster.files(2)) < 20L << 20);
             assertHolds(kept, 200);
             cluster.node(0).delete(kept.id()).join();
@@ -177,16 +204,20 @@ class NodeFailureTest {
         }
     }
 
-    /** Adds a newer journal that ends in an entry of which only the start was written. */
-    private static void appendTornEntry(List<Path> files, long ledgerId, long entryId) throws IOException {
-        Path journal = files.stream()
-                .filter(file -> file.toString().endsWith(".txn"))
+    private static CompletableFuture<Void> appendMegabytes(Ledgers.Writer writer) {
+        return Stream.generate(() -> writer.append(new byte[Ledgers.MAX_ENTRY_BYTES]))
+                .limit(30)
                 .toList()
                 .getLast();
-        int headerBytes = 512;
-        ByteBuffer torn = ByteBuffer.allocate(4_096).put(Files.readAllBytes(journal), 0, headerBytes);
-        torn.putInt(1_000).putLong(ledgerId).putLong(entryId);
-        Files.write(journal.resolveSibling("fffffffffff.txn"), torn.array());
+    }
+
+    /** Adds an entry of which only the start was written. */
+    private static void appendTornEntry(Path file, long ledgerId, long entryId) throws IOException {
+        ByteBuf entry = Samples.stored(ledgerId, entryId, 1_000);
+        ByteBuffer torn = ByteBuffer.allocate(4_096)
+                .put(Records.prefix(Files.size(file), entry))
+                .put(entry.nioBuffer(0, 100));
+        Files.write(file, torn.array(), StandardOpenOption.APPEND);
     }
 
     private static long bytesOf(List<Path> files) {

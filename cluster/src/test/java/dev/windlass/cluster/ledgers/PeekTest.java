@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.platform.Ledgers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +44,14 @@ class PeekTest {
                             () -> cluster.node(1).peek(id, 6).join().read(0, 6).join())
                     .isInstanceOf(CompletionException.class);
             cluster.node(0).delete(id).join();
-            assertThatThrownBy(() -> cluster.node(1).peek(id, 5).join()).isInstanceOf(CompletionException.class);
+            assertThatThrownBy(() -> cluster.node(2).peek(id, 5).join()).isInstanceOf(CompletionException.class);
+            // Node 1 remembers where the ledger was, so it finds out when it reads.
+            TestCluster.await(
+                    "its files are gone",
+                    () -> IntStream.range(0, 3).allMatch(node -> Files.notExists(cluster.fileOf(node, id))));
+            assertThatThrownBy(
+                            () -> cluster.node(1).peek(id, 5).join().read(0, 5).join())
+                    .isInstanceOf(CompletionException.class);
         }
     }
 

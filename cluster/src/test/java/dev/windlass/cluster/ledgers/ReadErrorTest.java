@@ -9,10 +9,9 @@ import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.apache.bookkeeper.client.BKException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,29 +23,41 @@ class ReadErrorTest {
     private Path root;
 
     @Test
-    void compactionKeepsAFileUntilItCanBeRead() throws Exception {
+    void aFileThatFailsReadsForAWhileIsKeptAndReported() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
             long kept = cluster.writeAndClose(ENTRIES);
             long garbage = cluster.writeAndClose(200);
-            cluster.stopAndDropJournal(0);
-            Path log = cluster.entryLogs(0).getFirst();
-            cluster.start(0);
-            cluster.awaitComplete();
+            cluster.stop(0);
 
-            // Unlike a change of name or permissions, this also fails the reads of a file that is open already.
-            byte[] bytes = Files.readAllBytes(log);
-            Files.write(log, Arrays.copyOf(bytes, 1_024));
-            cluster.node(0).delete(garbage).join();
-            TestCluster.await(
-                    "the file is gone or reported",
-                    () -> Files.notExists(log) || cluster.node(0).copies() == Copies.REPAIRING);
-            assertThat(log).exists();
-            Files.write(log, bytes, StandardOpenOption.WRITE);
+            try (var _ = cluster.makeUnreadable(cluster.fileOf(0, kept))) {
+                cluster.start(0);
+                cluster.node(0).setCatchingUp(false);
+                cluster.node(0).delete(garbage).join();
+                TestCluster.await("the garbage is gone", () -> Files.notExists(cluster.fileOf(0, garbage)));
+                assertThat(cluster.fileOf(0, kept)).exists();
+                assertThat(cluster.node(0).copies()).isEqualTo(Copies.REPAIRING);
+            }
 
-            assertHolds(cluster.node(0).seal(kept).join(), ENTRIES);
-            TestCluster.await("the file is compacted", () -> Files.notExists(log));
             cluster.awaitComplete();
             assertHolds(cluster.node(0).seal(kept).join(), ENTRIES);
+        }
+    }
+
+    @Test
+    void bookiesThatCannotReadALedgerDoNotDenyItsEntries() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            long open = Samples.write(cluster.node(0), ENTRIES).id();
+            cluster.stop(0, 1, 2);
+
+            try (var _ = cluster.makeUnreadable(cluster.fileOf(0, open));
+                    var _ = cluster.makeUnreadable(cluster.fileOf(1, open))) {
+                cluster.start(0, 1);
+                assertThatThrownBy(cluster.node(0).seal(open)::join).hasCauseInstanceOf(BKException.class);
+            }
+
+            cluster.start(2);
+            cluster.awaitComplete();
+            assertHolds(cluster.node(0).seal(open).join(), ENTRIES);
         }
     }
 
@@ -54,10 +65,10 @@ class ReadErrorTest {
     void aSingleNodeTakesNoReadErrorForALoss() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
             long ledgerId = cluster.writeAndClose(ENTRIES);
-            cluster.stopAndDropJournal(0);
+            cluster.stop(0);
 
             Ledgers.Reader reader;
-            try (var _ = cluster.makeUnreadable(cluster.entryLogs(0).getFirst())) {
+            try (var _ = cluster.makeUnreadable(cluster.ledgerFiles(0).getFirst())) {
                 cluster.start(0);
                 reader = cluster.node(0).seal(ledgerId).join();
                 assertThatThrownBy(reader.read(0, ENTRIES)::join)
@@ -80,8 +91,8 @@ class ReadErrorTest {
 
             List<AutoCloseable> faults = new ArrayList<>();
             for (int node = 0; node < 3; node++) {
-                faults.add(cluster.makeUnreadable(
-                        cluster.dataDir(node).resolve("ledgers/store-1/entries/current/lastMark")));
+                Path journal = Files.createFile(cluster.dataDir(node).resolve("ledgers/store-2/9.journal"));
+                faults.add(cluster.makeUnreadable(journal));
             }
             cluster.start(0, 1, 2);
             // A store is given up after its third failure, and is tried twice a second.

@@ -3,11 +3,14 @@ package dev.windlass.cluster.ledgers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.platform.Ledgers;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** Entries whose bytes follow from their ledger and position, so that a test can check any that it reads. */
 final class Samples {
@@ -28,6 +31,17 @@ final class Samples {
                 .putLong(ledgerId)
                 .putLong(entryId)
                 .array();
+    }
+
+    /** Returns an entry as a bookie gets it. */
+    static ByteBuf stored(long ledgerId, long entryId, int dataBytes) {
+        byte[] data = new byte[dataBytes];
+        new SplittableRandom(ledgerId * 31 + entryId).nextBytes(data);
+        ByteBuf entry = Unpooled.buffer().writeBytes(Unpooled.copyLong(ledgerId, entryId, entryId - 1, dataBytes));
+        CRC32C checksum = new CRC32C();
+        checksum.update(entry.nioBuffer());
+        checksum.update(data);
+        return entry.writeInt((int) checksum.getValue()).writeBytes(data);
     }
 
     /** Appends entries without waiting between them, and then waits for all. */

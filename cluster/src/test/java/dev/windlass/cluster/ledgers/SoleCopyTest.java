@@ -49,9 +49,8 @@ class SoleCopyTest {
 
     @Test
     void aDamagedEntryFailsOnlyTheReadsThatNeedIt() throws Exception {
-        long ledgerId = write(cluster.node(0), 20).id();
-        cluster.node(0).seal(ledgerId).join();
-        cluster.stopAndDropJournal(0);
+        long ledgerId = cluster.writeAndClose(20);
+        cluster.stop(0);
         cluster.flipBit(0, Samples.storedIds(ledgerId, 10), 32);
         cluster.start(0);
 

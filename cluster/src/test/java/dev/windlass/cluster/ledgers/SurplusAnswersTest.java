@@ -2,8 +2,8 @@ package dev.windlass.cluster.ledgers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.engine.platform.Ledgers;
-import io.netty.buffer.PooledByteBufAllocator;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +31,7 @@ class SurplusAnswersTest {
             cluster.node(3).avoid(Set.of(0, 2));
             Ledgers.Reader ledger = cluster.node(3).peek(written.id(), ENTRIES).join();
             ledger.read(0, 1).join();
-            long before = PooledByteBufAllocator.DEFAULT.pinnedDirectMemory();
+            long before = DirectBuffers.POOL.pinnedDirectMemory();
 
             cluster.pause(1);
             List<CompletableFuture<List<byte[]>>> reads = IntStream.range(0, ENTRIES)
@@ -46,8 +46,7 @@ class SurplusAnswersTest {
 
             TestCluster.await(
                     "the answers are freed",
-                    () -> PooledByteBufAllocator.DEFAULT.pinnedDirectMemory() - before
-                            < (long) ENTRY.length * ENTRIES / 2);
+                    () -> DirectBuffers.POOL.pinnedDirectMemory() - before < (long) ENTRY.length * ENTRIES / 2);
         }
     }
 }

@@ -198,24 +198,17 @@ final class TestCluster implements AutoCloseable {
         DurableFiles.deleteTree(dataDir(node));
     }
 
-    /** Stops a node, and leaves its entries in its entry logs alone, so that no replay of the journal mends them. */
-    void stopAndDropJournal(int node) throws IOException {
-        stop(node);
-        DurableFiles.deleteTree(dataDir(node).resolve("ledgers/store-1/journal"));
-        Files.delete(dataDir(node).resolve("ledgers/store-1/entries/current/lastMark"));
-    }
-
-    /** Flips one bit in a stopped node's entry log, at some distance from given bytes, and returns the file. */
+    /** Flips one bit in a stopped node's ledgers, at some distance from given bytes, and returns the file. */
     Path flipBit(int node, byte[] landmark, int distance) throws IOException {
-        for (Path log : entryLogs(node)) {
-            byte[] bytes = Files.readAllBytes(log);
+        for (Path file : ledgerFiles(node)) {
+            byte[] bytes = Files.readAllBytes(file);
             int position = Bytes.indexOf(bytes, landmark);
             if (position >= 0) {
                 bytes[position + distance] ^= 1;
-                return Files.write(log, bytes);
+                return Files.write(file, bytes);
             }
         }
-        throw new AssertionError("No entry log of node " + node + " has these bytes");
+        throw new AssertionError("No ledger of node " + node + " has these bytes");
     }
 
     /**
@@ -232,7 +225,7 @@ final class TestCluster implements AutoCloseable {
         };
     }
 
-    /** Sealing an open ledger would store its last entries a second time, in another file. */
+    /** Sealing an open ledger would store its last entries a second time. */
     long writeAndClose(int entries) throws Exception {
         Ledgers.Writer writer = Samples.write(node(0), entries);
         writer.close();
@@ -263,15 +256,19 @@ final class TestCluster implements AutoCloseable {
                 .toList();
     }
 
-    List<Path> entryLogs(int node) {
+    Path fileOf(int node, long ledgerId) {
+        return dataDir(node).resolve("ledgers/store-2/" + ledgerId + ".ledger");
+    }
+
+    List<Path> ledgerFiles(int node) {
         return files(node).stream()
-                .filter(file -> file.toString().matches(".*/current/[0-9a-f]+\\.log"))
+                .filter(file -> file.toString().endsWith(".ledger"))
                 .toList();
     }
 
     boolean hasStored(int node, byte[] landmark) throws IOException {
-        for (Path log : entryLogs(node)) {
-            if (Bytes.indexOf(Files.readAllBytes(log), landmark) >= 0) {
+        for (Path file : ledgerFiles(node)) {
+            if (Bytes.indexOf(Files.readAllBytes(file), landmark) >= 0) {
                 return true;
             }
         }

@@ -62,7 +62,7 @@ public record JvmSizing(List<String> ownFlags) {
         // An array of over half a region takes whole ones, and a batch is about as large as the default of 1 MiB.
         flags.add("-XX:G1HeapRegionSize=" + (budget.heapBytes() < LARGE_REGIONS_FROM_BYTES ? "2m" : "4m"));
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
-        // Otherwise malloc keeps all that the compilers and RocksDB have ever used at once.
+        // Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
         // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.
         flags.add("-Djdk.nio.maxCachedBufferSize=262144");

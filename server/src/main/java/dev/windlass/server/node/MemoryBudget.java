@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
 
 /**
  * How one node's memory is divided. The heap holds input and messages, and the pages hold state. The rest is for the JVM's
- * code, classes, threads and collector, for Netty's and BookKeeper's buffers, and for RocksDB.
+ * code, classes, threads and collector, and for the buffers of sockets and ledgers.
  *
  * <p>A budget that cannot work is an {@link IllegalArgumentException} that names the step to take.
  *

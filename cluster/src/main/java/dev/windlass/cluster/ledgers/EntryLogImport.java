@@ -1,0 +1,68 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.RareLog;
+import dev.windlass.cluster.disk.DurableFiles;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the entries of a store of format 1 into a {@link LedgerStore}. That format is BookKeeper's own: journals, entry logs, and an
+ * index in RocksDB.
+ *
+ * <p>Journals and logs alike hold each entry behind its length, and an entry has its ledger's id and a checksum. So entries are
+ * recognised wherever they lie, and neither the index nor the rest of the layout matters. Each file is deleted once its entries
+ * are synced, so the import needs little room and can be interrupted.
+ */
+final class EntryLogImport {
+    private static final int ENTRY_START_BYTES = Integer.BYTES + Long.BYTES;
+
+    private EntryLogImport() {}
+
+    /** {@code held} are the ledgers of which the catalog says that this node has, or has had, a copy. */
+    static void run(Path oldStore, Set<Long> held, LedgerStore store) throws IOException, InterruptedException {
+        List<Path> files = new ArrayList<>(filesIn(oldStore.resolve("entries/current"), ".log"));
+        files.addAll(filesIn(oldStore.resolve("journal/current"), ".txn"));
+        RareLog progress = new RareLog(LoggerFactory.getLogger(EntryLogImport.class));
+        for (int done = 0; done < files.size(); done++) {
+            progress.info("The ledgers are being converted to this release's format. %d files are left"
+                    .formatted(files.size() - done));
+            copyEntries(files.get(done), held, store);
+            store.checkpoint();
+            Files.delete(files.get(done));
+        }
+        DurableFiles.deleteTree(oldStore);
+    }
+
+    private static void copyEntries(Path path, Set<Long> held, LedgerStore store) throws IOException {
+        try (FileWindow file = new FileWindow(path)) {
+            for (long position = 0; position + ENTRY_START_BYTES <= file.size(); ) {
+                ByteBuf start = file.at(position, ENTRY_START_BYTES);
+                int length = start.getInt(0);
+                long end = position + Integer.BYTES + length;
+                if (Records.isBodyLength(length) && end <= file.size() && held.contains(start.getLong(Integer.BYTES))) {
+                    ByteBuf entry = file.at(position + Integer.BYTES, length);
+                    if (Entries.isIntact(entry)) {
+                        store.load(entry);
+                        position = end;
+                        continue;
+                    }
+                }
+                position++;
+            }
+        }
+    }
+
+    private static List<Path> filesIn(Path directory, String suffix) throws IOException {
+        return Files.notExists(directory)
+                ? List.of()
+                : DurableFiles.list(directory).stream()
+                        .filter(file -> file.toString().endsWith(suffix))
+                        .toList();
+    }
+}

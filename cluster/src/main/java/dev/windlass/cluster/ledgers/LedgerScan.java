@@ -1,0 +1,109 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.ledgers.Records.Head;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a ledger's file holds, as found from the heads of its records.
+ *
+ * <p>An entry that a crash has torn was never confirmed, and is left out: if two bookies could neither read nor deny it, nobody could
+ * seal its ledger. An entry that was synced is indexed whatever has become of its bytes, so that it is never denied.
+ */
+final class LedgerScan {
+    private static final int SECTOR_BYTES = 4 << 10;
+
+    private final LedgerIndex index = new LedgerIndex();
+
+    /** The entries that no note has shown to be synced, so far. */
+    private final List<Head> unproven = new ArrayList<>();
+
+    private boolean fenced;
+    private long end;
+    private @Nullable IOException error;
+
+    private LedgerScan() {}
+
+    /** Finds all that can be read, and throws only if the file cannot be opened. */
+    static LedgerScan of(Path path) throws IOException {
+        LedgerScan scan = new LedgerScan();
+        try (FileWindow file = new FileWindow(path)) {
+            scan.readHeads(file);
+            scan.checkUnproven(file);
+        } catch (NoSuchFileException _) {
+            // The ledger has no record yet, or has lost them all.
+        }
+        return scan;
+    }
+
+    LedgerIndex index() {
+        return index;
+    }
+
+    boolean isFenced() {
+        return fenced;
+    }
+
+    /** Returns a position that lies within no record, not even in one whose end is missing or whose head could not be read. */
+    long end() {
+        return error == null ? end : end + Records.MAX_BODY_BYTES;
+    }
+
+    /** Returns why a part of the file has been passed over, if one has. Nothing is then known to be absent. */
+    Optional<IOException> error() {
+        return Optional.ofNullable(error);
+    }
+
+    private void readHeads(FileWindow file) {
+        end = file.size();
+        long position = 0;
+        long leap = SECTOR_BYTES;
+        while (Records.fitsAt(file, position)) {
+            try {
+                Optional<Head> head = Records.headAt(file, position);
+                head.ifPresent(this::take);
+                position = head.isPresent() ? head.get().end() : position + 1;
+                leap = SECTOR_BYTES;
+            } catch (IOException e) {
+                // A disk can take seconds to fail a read, so it is asked ever more rarely.
+                error = e;
+                position += leap;
+                leap *= 2;
+            }
+        }
+        end = Math.max(end, position);
+    }
+
+    private void take(Head head) {
+        if (head.entryId() == Records.FENCED) {
+            fenced = true;
+        } else if (head.entryId() == Records.SYNCED) {
+            Predicate<Head> covered = entry -> entry.bodyPosition() > head.from() && entry.end() <= head.to();
+            unproven.stream().filter(covered).forEach(this::add);
+            unproven.removeIf(covered);
+        } else {
+            unproven.add(head);
+        }
+    }
+
+    private void checkUnproven(FileWindow file) {
+        for (Head entry : unproven) {
+            try {
+                entry.intactEntry(file).ifPresent(_ -> add(entry));
+            } catch (IOException e) {
+                error = e;
+            }
+        }
+        unproven.clear();
+    }
+
+    private void add(Head entry) {
+        index.add(entry.entryId(), entry.bodyPosition(), entry.bodyBytes());
+    }
+}

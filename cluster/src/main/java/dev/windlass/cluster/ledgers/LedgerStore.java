@@ -1,0 +1,211 @@
+package dev.windlass.cluster.ledgers;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.RemovalNotification;
+import dev.windlass.cluster.disk.DurableFiles;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
+import org.apache.bookkeeper.bookie.Bookie.NoLedgerException;
+import org.apache.bookkeeper.bookie.BookieException.LedgerFencedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bookie's entries, in one file for each ledger. An entry stays where it was first written, and its space is freed with its
+ * ledger's file, so there is no compaction and no stored index.
+ */
+final class LedgerStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerStore.class);
+    private static final String SUFFIX = ".ledger";
+    private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,19})" + Pattern.quote(SUFFIX));
+
+    /** A smaller entry costs less to write a second time, to the journal, than to sync by itself. */
+    static final int MIN_DIRECT_BYTES = 32 << 10;
+
+    private static final int INDEX_BYTES = 8 << 20;
+    private static final int MAX_OPEN_FILES = 512;
+
+    private final Path directory;
+    private final Syncer syncer;
+    private final StoreJournal journal;
+    private final Map<Long, StoredLedger> ledgers = new ConcurrentHashMap<>();
+
+    /** The ledgers that may have an open file and an index, each with its share of the room for those. */
+    private final Cache<StoredLedger, Integer> inUse = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(INDEX_BYTES)
+            .<StoredLedger, Integer>weigher((_, share) -> share)
+            .removalListener(LedgerStore::releaseIfEvicted)
+            .build();
+
+    /** Must be followed by {@link #recover}, and closed even if that fails. */
+    LedgerStore(Path directory, Syncer.Device device) throws IOException {
+        DurableFiles.createDirectories(directory);
+        this.directory = directory;
+        this.syncer = new Syncer(device);
+        this.journal = new StoreJournal(directory, syncer);
+    }
+
+    void recover() throws IOException, InterruptedException {
+        for (Path file : DurableFiles.list(directory)) {
+            Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                var _ = ledger(Long.parseUnsignedLong(name.group(1)));
+            }
+        }
+        journal.replayInto(this);
+    }
+
+    /** Returns a ledger, which gets its file with its first record. After a deletion, this is another object. */
+    StoredLedger ledger(long ledgerId) {
+        return ledgers.computeIfAbsent(
+                ledgerId,
+                _ -> new StoredLedger(ledgerId, new RecordFile(directory.resolve(ledgerId + SUFFIX), syncer)));
+    }
+
+    Set<Long> ledgerIds() {
+        return Set.copyOf(ledgers.keySet());
+    }
+
+    /** Adds an entry from a ledger's writer, and completes once it is durable. */
+    CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry) throws IOException, LedgerFencedException {
+        ledger.append(entry);
+        return makeDurable(ledger, entry);
+    }
+
+    /** Adds an entry even if its ledger is fenced, and completes once it is durable. */
+    CompletableFuture<Void> restore(ByteBuf entry) throws IOException {
+        StoredLedger ledger = ledger(Entries.ledgerIdOf(entry));
+        ledger.restore(entry);
+        return makeDurable(ledger, entry);
+    }
+
+    /** Like {@link #restore}, but the entry is durable only after the next {@link #checkpoint}. */
+    void load(ByteBuf entry) throws IOException {
+        StoredLedger ledger = ledger(Entries.ledgerIdOf(entry));
+        ledger.restore(entry);
+        noteUse(ledger);
+        journal.noteChange(ledger);
+    }
+
+    CompletableFuture<Void> fence(long ledgerId) throws IOException {
+        StoredLedger ledger = ledger(ledgerId);
+        CompletableFuture<Void> durable = ledger.fence();
+        noteUse(ledger);
+        return durable;
+    }
+
+    /**
+     * Returns an entry that matches its checksum, which the caller releases.
+     *
+     * @throws NoEntryException if it was never stored, and likewise a {@link NoLedgerException}
+     * @throws DamagedEntryException if its bytes are wrong or gone
+     * @throws IOException if the disk fails the read, which may pass
+     */
+    ByteBuf read(long ledgerId, long entryId) throws IOException {
+        StoredLedger ledger = existing(ledgerId);
+        ByteBuf entry;
+        try {
+            entry = ledger.read(entryId);
+        } finally {
+            noteUse(ledger);
+        }
+        if (!Entries.isIntact(entry) || Entries.ledgerIdOf(entry) != ledgerId || Entries.entryIdOf(entry) != entryId) {
+            entry.release();
+            throw new DamagedEntryException(ledgerId, entryId);
+        }
+        return entry;
+    }
+
+    /** Returns the highest id of a ledger's entries below the given one, or -1. */
+    long lastEntryBefore(long ledgerId, long entryId) throws IOException {
+        StoredLedger ledger = existing(ledgerId);
+        long found = ledger.lastEntryBefore(entryId);
+        noteUse(ledger);
+        return found;
+    }
+
+    long bytesOf(long ledgerId) {
+        StoredLedger ledger = ledgers.get(ledgerId);
+        return ledger == null ? 0 : ledger.fileBytes();
+    }
+
+    void delete(long ledgerId) throws IOException {
+        StoredLedger ledger = ledger(ledgerId);
+        ledger.delete();
+        ledgers.remove(ledgerId, ledger);
+        inUse.invalidate(ledger);
+    }
+
+    long journalBytes() {
+        return journal.bytes();
+    }
+
+    /** Syncs the ledgers that have changed, and empties the journal. One thread calls it at a time. */
+    void checkpoint() throws IOException, InterruptedException {
+        journal.checkpoint();
+    }
+
+    /** Fails if the store must be opened again before it can take entries. */
+    void requireHealthy() throws IOException {
+        syncer.requireHealthy();
+    }
+
+    /** Leaves the files as a crash would. */
+    @Override
+    public void close() {
+        syncer.close();
+        ledgers.values().forEach(LedgerStore::release);
+        try {
+            journal.close();
+        } catch (IOException e) {
+            LOG.warn("The journal could not be closed: {}", e.getMessage());
+        }
+    }
+
+    private CompletableFuture<Void> makeDurable(StoredLedger ledger, ByteBuf entry) throws IOException {
+        noteUse(ledger);
+        if (entry.readableBytes() < MIN_DIRECT_BYTES) {
+            return journal.append(ledger, entry);
+        }
+        journal.noteChange(ledger);
+        return ledger.sync();
+    }
+
+    private StoredLedger existing(long ledgerId) throws NoLedgerException {
+        StoredLedger ledger = ledgers.get(ledgerId);
+        if (ledger == null) {
+            throw new NoLedgerException(ledgerId);
+        }
+        return ledger;
+    }
+
+    /** It may lock another ledger, so the caller holds no lock. A huge index counts as less, or it would be dropped at once. */
+    private void noteUse(StoredLedger ledger) {
+        inUse.put(ledger, Math.clamp(ledger.indexBytes(), INDEX_BYTES / MAX_OPEN_FILES, INDEX_BYTES / 4));
+    }
+
+    private static void releaseIfEvicted(RemovalNotification<StoredLedger, Integer> removal) {
+        if (removal.wasEvicted()) {
+            release(Objects.requireNonNull(removal.getKey()));
+        }
+    }
+
+    private static void release(StoredLedger ledger) {
+        try {
+            ledger.release();
+        } catch (IOException e) {
+            LOG.warn("The file of ledger {} could not be closed: {}", ledger.id(), e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package dev.windlass.cluster.ledgers;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of {@link Records} that only grows. It is created by its first record, and opened again whenever it is used after
+ * {@link #close}. Its owner makes one call at a time.
+ */
+final class RecordFile {
+    private final Path path;
+    private final Syncer syncer;
+    private final GroupCommit syncs;
+    private @Nullable FileChannel channel;
+    private long end;
+    private volatile boolean nameIsSynced;
+    private volatile boolean deleted;
+
+    RecordFile(Path path, Syncer syncer) {
+        this.path = path;
+        this.syncer = syncer;
+        this.syncs = new GroupCommit(_ -> syncer.guardInBackground(this::syncNow));
+    }
+
+    Path path() {
+        return path;
+    }
+
+    long end() {
+        return end;
+    }
+
+    boolean isDeleted() {
+        return deleted;
+    }
+
+    /** Has the first record of this run go after those of earlier ones. */
+    void continueAt(long position) {
+        end = position;
+    }
+
+    /** Adds a record, which can be read at once, and returns the position of its body. */
+    long append(ByteBuf body) throws IOException {
+        FileChannel file = open(/* create= */ true);
+        long position = end;
+        ByteBuffer[] record = {Records.prefix(position, body), body.nioBuffer()};
+        syncer.guard(() -> {
+            file.position(position);
+            while (record[1].hasRemaining()) {
+                file.write(record);
+            }
+        });
+        end += Records.PREFIX_BYTES + body.readableBytes();
+        return position + Records.PREFIX_BYTES;
+    }
+
+    void read(long position, int length, ByteBuf into) throws IOException {
+        FileWindow.read(open(/* create= */ false), position, length, into);
+    }
+
+    /** Completes once all records so far are durable. */
+    CompletableFuture<Void> sync() {
+        return syncs.include(end);
+    }
+
+    void close() throws IOException {
+        FileChannel open = channel;
+        channel = null;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    void delete() throws IOException {
+        deleted = true;
+        close();
+        Files.deleteIfExists(path);
+    }
+
+    /** An interrupt of any thread that uses a channel closes it. */
+    private FileChannel open(boolean create) throws IOException {
+        if (channel == null || !channel.isOpen()) {
+            if (create && Files.notExists(path)) {
+                nameIsSynced = false;
+                Files.createFile(path);
+            }
+            channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        }
+        return channel;
+    }
+
+    private void syncNow() throws IOException {
+        try {
+            syncer.sync(path);
+        } catch (NoSuchFileException e) {
+            if (!deleted) {
+                throw e;
+            }
+        }
+        if (!nameIsSynced) {
+            nameIsSynced = true;
+            syncer.sync(Objects.requireNonNull(path.getParent()));
+        }
+    }
+}

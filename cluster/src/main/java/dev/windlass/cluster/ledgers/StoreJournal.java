@@ -1,0 +1,105 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.ledgers.Records.Head;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes small entries of many ledgers durable with one sync, by holding a second copy of each until its ledger's own file has been
+ * synced. It also knows which ledgers have changed since the last checkpoint.
+ */
+final class StoreJournal {
+    private static final String SUFFIX = ".journal";
+
+    private final Path directory;
+    private final Syncer syncer;
+    private final List<Path> leftOver;
+    private long number;
+    private RecordFile file;
+    private Set<StoredLedger> changed = new HashSet<>();
+
+    StoreJournal(Path directory, Syncer syncer) throws IOException {
+        this.directory = directory;
+        this.syncer = syncer;
+        leftOver = DurableFiles.list(directory).stream()
+                .filter(path -> path.toString().endsWith(SUFFIX))
+                .toList();
+        file = nextFile();
+    }
+
+    /** Puts back the entries in the files of earlier runs, and deletes those. One that is torn was never confirmed. */
+    void replayInto(LedgerStore store) throws IOException, InterruptedException {
+        for (Path path : leftOver) {
+            try (FileWindow earlier = new FileWindow(path)) {
+                for (long position = 0; Records.fitsAt(earlier, position); ) {
+                    Head head = Records.headAt(earlier, position).orElse(null);
+                    Optional<ByteBuf> entry = head == null ? Optional.empty() : head.intactEntry(earlier);
+                    if (entry.isPresent()) {
+                        store.load(entry.get());
+                    }
+                    position = head == null ? position + 1 : head.end();
+                }
+            }
+            checkpoint();
+            Files.delete(path);
+        }
+    }
+
+    /** Copies an entry that has just been added to its ledger, and completes once the copy is durable. */
+    synchronized CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry) throws IOException {
+        noteChange(ledger);
+        file.append(entry);
+        return file.sync();
+    }
+
+    synchronized void noteChange(StoredLedger ledger) {
+        changed.add(ledger);
+    }
+
+    synchronized long bytes() {
+        return file.end();
+    }
+
+    /**
+     * Begins a new file, and deletes the last once the ledgers that it covers are synced. They are synced one after another, so
+     * that appends find a free thread. If this fails, the file stays for the next run.
+     */
+    void checkpoint() throws IOException, InterruptedException {
+        RecordFile full;
+        Set<StoredLedger> covered;
+        synchronized (this) {
+            if (changed.isEmpty()) {
+                return;
+            }
+            full = file;
+            covered = changed;
+            file = nextFile();
+            changed = new HashSet<>();
+        }
+        full.close();
+        for (StoredLedger ledger : covered) {
+            ledger.checkpoint();
+        }
+        full.delete();
+    }
+
+    synchronized void close() throws IOException {
+        file.close();
+    }
+
+    private RecordFile nextFile() {
+        Path path;
+        do {
+            path = directory.resolve(++number + SUFFIX);
+        } while (leftOver.contains(path));
+        return new RecordFile(path, syncer);
+    }
+}

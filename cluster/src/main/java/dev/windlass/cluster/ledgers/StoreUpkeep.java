@@ -1,0 +1,98 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.RareLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/** Takes a store's checkpoints, and deletes the files of deleted ledgers. The latter may wait for the voters, so each has a thread. */
+final class StoreUpkeep implements AutoCloseable {
+    private static final Duration JOURNAL_POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
+    private static final int MAX_LOOKUPS_PER_ROUND = 1_000;
+
+    private final RareLog failures = RareLog.afterAWhile(LoggerFactory.getLogger(StoreUpkeep.class));
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final LedgerStore store;
+    private final Catalog catalog;
+    private final int node;
+    private final long maxJournalBytes;
+    private final Thread checkpoints;
+    private final Thread collections;
+    private long checkpointedAtNanos = System.nanoTime();
+    private Catalog.Index index = Catalog.Index.UNREAD;
+
+    private interface Chore {
+        void run() throws IOException, InterruptedException;
+    }
+
+    StoreUpkeep(NodeConfig config, LedgerStore store, Catalog catalog, long maxJournalBytes) {
+        this.store = store;
+        this.catalog = catalog;
+        this.node = config.id();
+        this.maxJournalBytes = maxJournalBytes;
+        checkpoints = repeating("ledger-checkpoint", JOURNAL_POLL_INTERVAL, this::checkpointIfDue);
+        collections = repeating("ledger-collector", config.spaced(COLLECTION_INTERVAL), this::collect);
+    }
+
+    void start() {
+        checkpoints.start();
+        collections.start();
+    }
+
+    /** A checkpoint is left to end, because an interrupt would close a file under it. */
+    @Override
+    public void close() {
+        closed.countDown();
+        collections.interrupt();
+        try {
+            checkpoints.join();
+            collections.join();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void checkpointIfDue() throws IOException, InterruptedException {
+        if (store.journalBytes() >= maxJournalBytes
+                || System.nanoTime() - checkpointedAtNanos >= CHECKPOINT_INTERVAL.toNanos()) {
+            checkpointedAtNanos = System.nanoTime();
+            store.checkpoint();
+        }
+    }
+
+    /** This node's index may be stale, so it only names the ledgers to ask about. */
+    private void collect() throws IOException, InterruptedException {
+        index = Futures.await(catalog.index(node, index));
+        List<Long> unlisted = store.ledgerIds().stream()
+                .filter(ledgerId -> !index.ledgers().contains(ledgerId))
+                .limit(MAX_LOOKUPS_PER_ROUND)
+                .toList();
+        if (!unlisted.isEmpty()) {
+            for (long ledgerId : Futures.await(catalog.deletedAmong(unlisted))) {
+                store.delete(ledgerId);
+            }
+        }
+    }
+
+    private Thread repeating(String name, Duration interval, Chore chore) {
+        return Thread.ofPlatform().name(name).daemon().unstarted(() -> {
+            try {
+                while (!closed.await(interval.toMillis(), TimeUnit.MILLISECONDS)) {
+                    try {
+                        chore.run();
+                    } catch (IOException | RuntimeException e) {
+                        failures.warn("The ledger store cannot free space yet: " + e.getMessage());
+                    }
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        });
+    }
+}

@@ -1,0 +1,167 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.DirectBuffers;
+import io.netty.buffer.ByteBuf;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
+import org.apache.bookkeeper.bookie.BookieException.LedgerFencedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one ledger, which has a file to itself.
+ *
+ * <p>Sealing rests on one law: <em>once {@link #fence} has returned, every entry that the writer can still have confirmed can be
+ * read</em>. Both an append and the fence therefore take effect under this object's lock, and only the sync comes later.
+ */
+final class StoredLedger {
+    private final long id;
+    private final RecordFile file;
+
+    /** Absent until it is needed, and again once the store has taken its memory back. */
+    private @Nullable LedgerScan scan;
+
+    /** A scan that has met an error is repeated, but such repeats take no more than half of the time. */
+    private long rescanFromNanos;
+
+    /** Where this run's records begin, or -1 until the file has been scanned for the first. */
+    private long runStart = -1;
+
+    private boolean fenced;
+    private boolean mayBeFenced = true;
+
+    StoredLedger(long id, RecordFile file) {
+        this.id = id;
+        this.file = file;
+    }
+
+    long id() {
+        return id;
+    }
+
+    /** Adds an entry from the ledger's writer. */
+    synchronized void append(ByteBuf entry) throws IOException, LedgerFencedException {
+        if (mayBeFenced) {
+            requireWhole(scan());
+        }
+        if (fenced || file.isDeleted()) {
+            throw new LedgerFencedException();
+        }
+        restore(entry);
+    }
+
+    /** Adds an entry whether or not the ledger is fenced. */
+    synchronized void restore(ByteBuf entry) throws IOException {
+        long position = appendRecord(entry);
+        if (scan != null) {
+            scan.index().add(Entries.entryIdOf(entry), position, entry.readableBytes());
+        }
+    }
+
+    /** Refuses the writer from now on. The result says when that will outlast a crash. */
+    synchronized CompletableFuture<Void> fence() throws IOException {
+        prepareToAppend();
+        if (!fenced) {
+            appendRecord(Records.note(id, Records.FENCED, 0, 0));
+            fenced = true;
+        }
+        return file.sync();
+    }
+
+    synchronized CompletableFuture<Void> sync() {
+        return file.sync();
+    }
+
+    /** Waits until all entries so far are durable, and notes that in the file. */
+    void checkpoint() throws IOException, InterruptedException {
+        long end;
+        CompletableFuture<Void> synced;
+        synchronized (this) {
+            end = file.end();
+            synced = file.sync();
+        }
+        Futures.await(synced);
+        synchronized (this) {
+            if (!file.isDeleted()) {
+                appendRecord(Records.note(id, Records.SYNCED, runStart, end));
+            }
+        }
+    }
+
+    /** Returns the bytes that should be an entry, which the caller checks and releases. */
+    synchronized ByteBuf read(long entryId) throws IOException {
+        LedgerScan found = scan();
+        if (!found.index().has(entryId)) {
+            requireWhole(found);
+            throw new NoEntryException(id, entryId);
+        }
+        int length = found.index().lengthOf(entryId);
+        ByteBuf entry = DirectBuffers.POOL.directBuffer(length);
+        try {
+            file.read(found.index().positionOf(entryId), length, entry);
+            return entry.retain();
+        } catch (EOFException | NoSuchFileException _) {
+            throw file.isDeleted() ? new NoEntryException(id, entryId) : new DamagedEntryException(id, entryId);
+        } finally {
+            entry.release();
+        }
+    }
+
+    /** Returns the highest id of an entry below the given one, or -1. */
+    synchronized long lastEntryBefore(long entryId) throws IOException {
+        return scan().index().lastBefore(entryId);
+    }
+
+    long fileBytes() {
+        return file.path().toFile().length();
+    }
+
+    synchronized long indexBytes() {
+        return scan == null ? 0 : scan.index().bytes();
+    }
+
+    /** Frees the index and the file's descriptor, until they are needed again. */
+    synchronized void release() throws IOException {
+        scan = null;
+        file.close();
+    }
+
+    synchronized void delete() throws IOException {
+        scan = null;
+        file.delete();
+    }
+
+    private long appendRecord(ByteBuf body) throws IOException {
+        prepareToAppend();
+        return file.append(body);
+    }
+
+    private void prepareToAppend() throws IOException {
+        if (file.isDeleted()) {
+            throw new IOException("Ledger " + id + " has been deleted");
+        }
+        if (runStart < 0) {
+            runStart = scan().end();
+            file.continueAt(runStart);
+        }
+    }
+
+    private LedgerScan scan() throws IOException {
+        if (scan == null || (scan.error().isPresent() && System.nanoTime() - rescanFromNanos > 0)) {
+            long startNanos = System.nanoTime();
+            scan = LedgerScan.of(file.path());
+            rescanFromNanos = 2 * System.nanoTime() - startNanos;
+            fenced |= scan.isFenced();
+            mayBeFenced &= scan.error().isPresent();
+        }
+        return scan;
+    }
+
+    private static void requireWhole(LedgerScan found) throws IOException {
+        if (found.error().isPresent()) {
+            throw new IOException(found.error().get());
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.windlass.cluster.ledgers;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Syncs the files of one run of a store, and ends that run at the first write or sync that fails. The system may drop the bytes of a
+ * failed sync and still show them to readers, so nothing that is confirmed afterwards could be trusted.
+ */
+final class Syncer implements AutoCloseable {
+    /** A file system commits the syncs that wait at the same time together. */
+    private static final int THREADS = 8;
+
+    /** Makes a file durable, or the names in a directory. */
+    interface Device {
+        void sync(Path path) throws IOException;
+    }
+
+    interface Write {
+        void run() throws IOException;
+    }
+
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            THREADS, Thread.ofPlatform().name("ledger-sync-", 0).daemon().factory());
+    private final AtomicReference<IOException> failure = new AtomicReference<>();
+    private final Device device;
+
+    Syncer(Device device) {
+        this.device = device;
+    }
+
+    void sync(Path path) throws IOException {
+        device.sync(path);
+    }
+
+    /** Runs a write, unless an earlier one has failed. */
+    void guard(Write write) throws IOException {
+        requireHealthy();
+        try {
+            write.run();
+        } catch (IOException e) {
+            failure.compareAndSet(null, e);
+            throw e;
+        }
+    }
+
+    CompletableFuture<Void> guardInBackground(Write write) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        threads.execute(() -> {
+            try {
+                guard(write);
+                done.complete(null);
+            } catch (IOException | RuntimeException e) {
+                done.completeExceptionally(e);
+            }
+        });
+        return done;
+    }
+
+    void requireHealthy() throws IOException {
+        IOException first = failure.get();
+        if (first != null) {
+            throw new IOException("A write has failed: " + first.getMessage(), first);
+        }
+    }
+
+    /** Waits for the syncs that are under way. */
+    @Override
+    public void close() {
+        failure.compareAndSet(null, new IOException("The store is closed"));
+        threads.close();
+    }
+}
