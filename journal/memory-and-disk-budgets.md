@@ -63,8 +63,8 @@ Known gaps:
 
 - A node may exceed its share by one batch, or a batch of 16 MiB could never enter a small cluster. If all nodes do so at once,
   the excess comes out of the reserve.
-- A job whose state grows by more than four times its input can outrun the forecast. The pool does not refuse, so that node exceeds
-  its bound.
+- A job whose state grows by more than four times its input can outrun the forecast. The pool does not refuse, and
+  [maps further pages from scratch files](../docs/memory.md).
 - History is not forecast. It is spilled every second, and until then comes out of the last tenth and the reserve.
 
 ## The forecast kept a queue from draining
