@@ -1,6 +1,7 @@
 package dev.windlass.api;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 
@@ -17,7 +18,10 @@ public final class Rows implements RowView {
     private static final int DOUBLING_LIMIT = 1 << 17;
 
     /** Packing fewer rows saves too little to pay for its headers and its time. */
-    private static final int MIN_PACKED_ROWS = 128;
+    private static final int MIN_PACKED_ROWS = 8;
+
+    /** Takes the place of the width at the start of {@link PackedRows}. */
+    private static final int PACKED = 0;
 
     private static final long[] NO_FIELDS = {};
     private static final int[] NO_ENDS = {};
@@ -45,6 +49,17 @@ public final class Rows implements RowView {
     public Rows(int width, int capacity) {
         this(width);
         fields = new long[Math.multiplyExact(width, capacity)];
+    }
+
+    /** Takes over some arrays, which hold whole rows and no spare room. */
+    Rows(int width, long[] fields, int[] ends, byte[] bytes) {
+        this(width);
+        this.fields = fields;
+        this.size = fields.length / width;
+        this.ends = ends;
+        this.endCount = ends.length;
+        this.bytes = bytes;
+        this.byteCount = bytes.length;
     }
 
     @Override
@@ -221,55 +236,62 @@ public final class Rows implements RowView {
         out.putInt(width).putInt(size).putInt(endCount).putInt(byteCount);
         out.asLongBuffer().put(fields, 0, size * width);
         out.position(out.position() + size * width * Long.BYTES);
-        writeBytesTo(out);
+        if (endCount > 0) {
+            out.asIntBuffer().put(ends, 0, endCount);
+            out.position(out.position() + endCount * Integer.BYTES).put(bytes, 0, byteCount);
+        }
     }
 
-    /** Returns how many bytes {@link #writePackedTo} writes. It reads every field. */
-    public long packedBytes() {
-        return size < MIN_PACKED_ROWS
-                ? encodedBytes()
-                : encodedBytes() - (long) size * width * Long.BYTES + PackedFields.bytes(fields, width, size);
-    }
-
-    /** Returns a bound on {@link #packedBytes} that reads no field. */
+    /** Returns a bound on how many bytes {@link #writePackedTo} writes. */
     public long maxPackedBytes() {
-        return encodedBytes() - (long) size * width * Long.BYTES + PackedFields.maxBytes(width, size);
+        return size < MIN_PACKED_ROWS ? encodedBytes() : Integer.BYTES + PackedRows.maxBytes(this);
     }
 
     /** Like {@link #writeTo}, but leaves out the bits of each field that it shares with other rows. */
     public void writePackedTo(ByteBuffer out) {
         if (size < MIN_PACKED_ROWS) {
             writeTo(out);
-            return;
+        } else {
+            PackedRows.write(this, out.putInt(PACKED));
         }
-        // A negative width says that the fields are packed, and a negative size that each column says how.
-        out.putInt(-width).putInt(-size).putInt(endCount).putInt(byteCount);
-        PackedFields.write(fields, width, size, out);
-        writeBytesTo(out);
+    }
+
+    /** Returns what {@link #writePackedTo} writes in little-endian order, from the start of a new array up to the buffer's limit. */
+    public ByteBuffer packed() {
+        ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(maxPackedBytes())).order(ByteOrder.LITTLE_ENDIAN);
+        writePackedTo(out);
+        return out.flip();
     }
 
     /** Reads what {@link #writeTo} or {@link #writePackedTo} wrote. */
     public static Rows readFrom(ByteBuffer in) {
         int signedWidth = in.getInt();
-        Rows rows = new Rows(Math.abs(signedWidth));
+        if (signedWidth == PACKED) {
+            return PackedRows.read(in);
+        }
         int signedSize = in.getInt();
-        rows.size = Math.abs(signedSize);
-        rows.endCount = in.getInt();
-        rows.byteCount = in.getInt();
-        rows.fields = new long[rows.size * rows.width];
+        int width = Math.abs(signedWidth);
+        long[] fields = new long[Math.abs(signedSize) * width];
+        int[] ends = new int[in.getInt()];
+        byte[] bytes = new byte[in.getInt()];
         if (signedWidth < 0) {
-            PackedFields.read(in, rows.fields, rows.width, rows.size, signedSize < 0);
+            OldColumns.read(in, fields, width, signedSize < 0);
         } else {
-            in.asLongBuffer().get(rows.fields);
-            in.position(in.position() + rows.fields.length * Long.BYTES);
+            in.asLongBuffer().get(fields);
+            in.position(in.position() + fields.length * Long.BYTES);
         }
-        if (rows.endCount > 0) {
-            rows.ends = new int[rows.endCount];
-            rows.bytes = new byte[rows.byteCount];
-            in.asIntBuffer().get(rows.ends);
-            in.position(in.position() + rows.endCount * Integer.BYTES).get(rows.bytes);
+        if (ends.length > 0) {
+            in.asIntBuffer().get(ends);
+            in.position(in.position() + ends.length * Integer.BYTES).get(bytes);
         }
-        return rows;
+        return new Rows(width, fields, ends, bytes);
+    }
+
+    /** Like {@link #readFrom}, but may unpack each field only when it is asked for. So the buffer's bytes must not change. */
+    public static RowView viewOf(ByteBuffer in) {
+        return in.getInt(in.position()) == PACKED
+                ? PackedRows.view(in.position(in.position() + Integer.BYTES))
+                : readFrom(in);
     }
 
     private void reserveBytes(int length) {
@@ -287,13 +309,6 @@ public final class Rows implements RowView {
         }
         byteCount += length;
         ends[size - 1] = byteCount;
-    }
-
-    private void writeBytesTo(ByteBuffer out) {
-        if (endCount > 0) {
-            out.asIntBuffer().put(ends, 0, endCount);
-            out.position(out.position() + endCount * Integer.BYTES).put(bytes, 0, byteCount);
-        }
     }
 
     private int bytesEnd(int row) {

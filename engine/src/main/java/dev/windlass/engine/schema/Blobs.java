@@ -5,15 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.api.Rows;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.BiConsumer;
-import java.util.function.ToLongFunction;
 
 /** The codecs of what a schema calls {@code string} and {@code bytes}. */
 final class Blobs {
     static final Codec BYTES = new Bytes();
     static final Codec TEXT = new Text();
-    static final Codec ROWS = new RowsCodec(Rows::encodedBytes, Rows::writeTo);
-    static final Codec PACKED_ROWS = new RowsCodec(Rows::packedBytes, Rows::writePackedTo);
+    static final Codec ROWS = new PlainRows();
+    static final Codec PACKED_ROWS = new PackedRows();
 
     private Blobs() {}
 
@@ -72,25 +70,34 @@ final class Blobs {
     }
 
     /** Rows go between their own arrays and the message's in one copy. */
-    private static final class RowsCodec extends Delimited {
-        private final ToLongFunction<Rows> sizer;
-        private final BiConsumer<Rows, ByteBuffer> writer;
-
-        RowsCodec(ToLongFunction<Rows> sizer, BiConsumer<Rows, ByteBuffer> writer) {
-            this.sizer = sizer;
-            this.writer = writer;
-        }
-
+    private static final class PlainRows extends RowsCodec {
         @Override
         long measureContent(Object value, Output out) {
-            return sizer.applyAsLong((Rows) value);
+            return ((Rows) value).encodedBytes();
         }
 
         @Override
         void writeContent(Object value, Output out) {
-            writer.accept((Rows) value, out.takeContent());
+            ((Rows) value).writeTo(out.takeContent());
+        }
+    }
+
+    /** Measuring them would be most of the work of packing them, so they are packed at once. */
+    private static final class PackedRows extends RowsCodec {
+        @Override
+        long measureContent(Object value, Output out) {
+            ByteBuffer packed = ((Rows) value).packed();
+            out.encodedParts().add(packed);
+            return packed.remaining();
         }
 
+        @Override
+        void writeContent(Object value, Output out) {
+            out.takeContent().put(out.encodedParts().remove());
+        }
+    }
+
+    private abstract static class RowsCodec extends Delimited {
         @Override
         Object readContent(Input in) throws IOException {
             return Rows.readFrom(in.takeContent());

@@ -4,8 +4,10 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ final class Output {
     private int[] lengths = new int[16];
     private int reserved;
     private int written;
+    private @Nullable Queue<ByteBuffer> encodedParts;
     private byte @Nullable [] bytes;
     private @Nullable CodedOutputStream stream;
 
@@ -30,6 +33,14 @@ final class Output {
     long noteLength(int slot, long length) {
         lengths[slot] = Math.toIntExact(length);
         return CodedOutputStream.computeUInt32SizeNoTag(lengths[slot]) + length;
+    }
+
+    /** Returns the parts that had to be encoded to be measured, in the order in which they will be written. */
+    Queue<ByteBuffer> encodedParts() {
+        if (encodedParts == null) {
+            encodedParts = new ArrayDeque<>();
+        }
+        return encodedParts;
     }
 
     /** Ends the measuring. The message is to fill {@code target} from {@code offset} on. */

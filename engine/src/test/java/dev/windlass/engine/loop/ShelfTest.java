@@ -34,7 +34,7 @@ class ShelfTest {
         messages.add(7, 8);
         try (Shelf shelf = new Shelf(scratch)) {
             var ticket = shelf.put(messages);
-            for (int position = 0; position < messages.packedBytes(); position++) {
+            for (int position = 0; position < messages.packed().limit(); position++) {
                 flipABit(position);
                 assertThatThrownBy(() -> shelf.get(ticket)).isInstanceOf(UncheckedIOException.class);
                 flipABit(position);
