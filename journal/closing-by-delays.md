@@ -36,6 +36,34 @@ at a tenth of the clock's rate. Without that, a sender that is always 30 s behin
 
 We first gave a new cluster the full credit, because it had never been up. The test of such a sender caught that.
 
+## A second reading: no duty for a queue
+
+The first version asked a client to send a queue's next batch within a second, which the promise does not say. Senders that paused for 1.5, 3 and 4.5 s between
+batches lost 25, 15 and 7 records after an outage of 20 s. And under a steady stream of stragglers, 45 of 324 single failures took over 10 s, up to 12.2 s.
+
+Both came from not asking what would have happened without the failure. A sender that pauses for longer than the grace is late anyway, so the grace is the gap
+to allow. And a batch that would have been on time is sent no later than its window's due time plus the delay that we have caused. That limit is now taken when a
+queue's batch is seen, on the wall clock. Before, it was counted in time with ingest up, so a failover's outage was granted twice.
+
+| Option for the gap | Against it |
+|---|---|
+| Wait out the whole setback, with no evidence of a queue | Every window for a minute after a pause would lag by seconds. Not built. |
+| Count only batches older than the grace as a queue | Stragglers of 4.5 s would cost nothing. But they look exactly like a sender that has met a dead node twice. Not built. |
+| The grace, always | Built first. A full cluster frees room only by closing, so with 2 s windows it closed one every 6 s and never caught up: 45 of 45 runs with push-back failed. |
+| The grace, or half a window while pushing back | Chosen. It is the whole grace at the default settings. |
+
+The price is paid with stragglers only. Three of them half a second before the close, after a crash 3 s before it, now cost about 5.5 s and not 3.5 s.
+
+Three smaller things were wrong. A node showed an old batch in its reports for a second, and each report granted the gap and the setback anew, so the coordinator now
+counts each batch once. A repeated key counted as a queue, so the requests that a paused node found on waking held windows again; only the owner that logs a batch now reports it.
+And a node that is excluded answers 503, or stutters, for as long as its fault lasts, which made the setback grow to the bound.
+
+A test had excused verdicts that came over 9.7 s after a pause. In those runs, 3 of 200, a healthy node had taken the batch and dropped it on losing its
+coordinator, under a second before the next plan. The retry then met the silent node. A node now keeps such a batch, and the excuse is gone.
+
+A refusal by the token guard or the limit on connections is now tracked too, but without its key. Its sender has not been checked, and a key that is
+refused again and again would hold windows up to the bound.
+
 ## Wrong guesses
 
 - **A node that a new coordinator has not heard yet was absent.** It was only not asked. Waiting as long again after its first report made a slow change of coordinator cost up

@@ -24,6 +24,9 @@ public interface Engine {
     /** Notes that the caller has turned away the batch with this key, so that its windows stay open for the retry. */
     default void notePushBack(String key) {}
 
+    /** Like {@link #notePushBack}, for a batch without a key or from an unknown sender. Windows wait only briefly for those. */
+    default void noteTurnedAway() {}
+
     /** Closes every window that ends at or before {@code time}. Needs the manual clock. */
     void advanceWatermark(long time);
 

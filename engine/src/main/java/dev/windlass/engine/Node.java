@@ -82,6 +82,11 @@ public final class Node implements Engine {
     }
 
     @Override
+    public void noteTurnedAway() {
+        gateway.noteTurnedAway();
+    }
+
+    @Override
     public void advanceWatermark(long time) {
         fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.AdvanceWatermark(time)));
     }

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 /** What each kind of fault has cost. A call counts against the last fault that began before it was due. */
 record FaultReport(List<Strike> strikes, List<Measurement> windows, Latencies lookups, Latencies acknowledgements) {
     private record Cost(
-            Fault fault, double lag, double retryWait, double lookup, double acknowledgement, double lookupOnReturn) {}
+            Fault fault, double lag, double ownLag, double lookup, double acknowledgement, double lookupOnReturn) {}
 
     void print(PrintWriter out, List<Fault> faults) {
         List<Cost> costs = costs();
@@ -25,7 +25,7 @@ record FaultReport(List<Strike> strikes, List<Measurement> windows, Latencies lo
             }
             out.println(fault + ", " + own.size() + " injected");
             print(out, Series.of("publish lag", own, Cost::lag));
-            print(out, Series.of("without the wait for retries", own, cost -> cost.lag() - cost.retryWait()));
+            print(out, Series.of("without the wait for retries", own, Cost::ownLag));
             print(out, Series.of("longest acknowledgement", own, Cost::acknowledgement));
             if (lookups.count() > 0) {
                 print(out, Series.of("longest lookup", own, Cost::lookup));
@@ -42,7 +42,7 @@ record FaultReport(List<Strike> strikes, List<Measurement> windows, Latencies lo
             costs.add(new Cost(
                     strike.fault(),
                     measured(strike.window()).lagSeconds(),
-                    measured(strike.window()).summary().retryWaitMs() / 1e3,
+                    measured(strike.window()).lagWithoutRetryWaitSeconds(),
                     lookups.longestSeconds(strike.beginNanos(), endNanos),
                     acknowledgements.longestSeconds(strike.beginNanos(), endNanos),
                     lookups.longestSeconds(strike.returnNanos(), endNanos)));

@@ -56,9 +56,10 @@ public record Run(
         Usage usage = Usage.soFar(target).minus(before);
         progress.printf(
                 Locale.ROOT,
-                "window %d: lag %.3f s, %d supersteps, %,d accounts%n",
+                "window %d: lag %.3f s, of which %.3f s for retries, %d supersteps, %,d accounts%n",
                 window.number(),
                 lagSeconds,
+                summary.retryWaitMs() / 1e3,
                 summary.supersteps(),
                 summary.accounts());
         return new Measurement(

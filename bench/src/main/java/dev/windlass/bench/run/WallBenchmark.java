@@ -94,7 +94,8 @@ public final class WallBenchmark {
     private void report(String checked) {
         Report report = new Report(run.out(), measurements);
         Series lag = report.lag();
-        report.table(List.of(lag));
+        Series ownLag = Series.of("less retries", measurements, Measurement::lagWithoutRetryWaitSeconds);
+        report.table(List.of(lag, ownLag));
         run.out().println(checked);
         run.out().println(sender.report());
         if (lookups.count() > 0) {
@@ -108,6 +109,7 @@ public final class WallBenchmark {
                     .print(run.out(), injector.faults());
         }
         run.out().println(describeBacklog(lag, run.plan().windowMs() / 1e3));
+        run.out().println(new Series("lag without the wait for retries", ownLag.values()));
         run.out().println(lag);
     }
 

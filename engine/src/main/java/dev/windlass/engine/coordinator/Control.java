@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Origin;

@@ -4,6 +4,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
+import dev.windlass.engine.closing.ClientPorts;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
@@ -62,11 +63,8 @@ final class Coordinator {
     private final Signal news;
     private final Signal decided;
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
-    private final Succession succession;
+    private final WallClosing closing;
     private Committer committer;
-
-    /** Exists once there is a plan on the wall clock, and the time is known. */
-    private @Nullable WindowCloser closer;
 
     /** Passes that have finished near a close. They go with the next write, so that they do not hold up the commit. */
     private @Nullable Passes unstoredPasses;
@@ -94,7 +92,6 @@ final class Coordinator {
         this.fibers = node.fibers();
         this.cell = cell;
         this.wroteAt = succession.claimedAt();
-        this.succession = succession;
         // A predecessor that has made way because it is slow has not been silent, and gets as long to answer as any
         // node.
         int silentNode = node.view().isSlow(succession.predecessor()) ? -1 : succession.predecessor();
@@ -103,7 +100,7 @@ final class Coordinator {
         this.quarantine = new Quarantine(
                 roster,
                 node.id(),
-                () -> fibers.now() / Herald.roundMillis(node.lineup()),
+                () -> fibers.now() / Directive.roundMillis(node.lineup()),
                 new Trials(node, rounds),
                 node.view().slowNodes());
         this.tenure = new Tenure(roster);
@@ -122,6 +119,7 @@ final class Coordinator {
                 cell::value,
                 () -> Optional.ofNullable(committer.batch()),
                 () -> wroteAt);
+        this.closing = new WallClosing(node, roster, herald, succession);
         this.voterCount = new VoterCount(
                 herald::nextSequence,
                 voter -> roster.live(voter).map(Report::echo).orElse(0L));
@@ -155,8 +153,8 @@ final class Coordinator {
         if (report.term() == cell.value().term()) {
             long arrivedAt = fibers.now();
             roster.hear(sender, report);
-            if (closer != null && !roster.isDown(sender) && roster.heardAt(sender) >= arrivedAt) {
-                closer.noteReport(sender, report, cell.value());
+            if (!roster.isDown(sender) && roster.heardAt(sender) >= arrivedAt) {
+                closing.noteReport(sender, report, cell.value());
             }
             wake();
             decided.raise();
@@ -277,7 +275,7 @@ final class Coordinator {
                 committer.batch(),
                 planner.failure(),
                 planner.isCancelled(),
-                closer == null ? "until the cluster has started" : closer.reasonToWait(),
+                closing.reasonToWait(),
                 budget.reserves(placement.unprotected()),
                 leastEcho);
     }
@@ -290,7 +288,7 @@ final class Coordinator {
         while (!proposals.isEmpty()) {
             next = proposals.remove().apply(next);
         }
-        next = withClosings(next)
+        next = closing.advance(next)
                 .withVoters(voterCount.after(stored.knownVoters(), node.lineup().voters()));
         budget.review(stored, running != null);
         if (planner.hasPlanned()) {
@@ -319,30 +317,9 @@ final class Coordinator {
         }
     }
 
-    /** A cluster that has never had a plan keeps open only the windows in which it may just have refused a client. */
-    private Control withClosings(Control control) {
-        Watermark watermark = control.watermark();
-        if (watermark.clock() == ClockMode.MANUAL || !roster.hearsMajorityOfVoters()) {
-            return control;
-        }
-        if (control.plan().epoch() == 0) {
-            long refusingMillis = roster.live(node.id())
-                    .map(report -> Math.min(report.input().delayed().watchedMillis(), Absence.LIMIT_MILLIS))
-                    .orElse(Absence.LIMIT_MILLIS);
-            long below = WindowCloser.dueBelow(control, node.settings(), clusterTime() - refusingMillis);
-            return below > watermark.firstOpen()
-                    ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, clusterTime()))
-                    : control;
-        }
-        if (closer == null) {
-            closer = new WindowCloser(node, roster, herald, control, succession);
-        }
-        return closer.advance(control);
-    }
-
     private boolean canWait(Control stored, Control next) {
-        boolean closing = next.published() + 1 < next.watermark().firstOpen() || millisUntilDue() < RENEW_MILLIS;
-        return closing && stored.cut() == null && next.equals(stored.withPasses(next.passes()));
+        boolean isClosing = next.published() + 1 < next.watermark().firstOpen() || millisUntilDue() < RENEW_MILLIS;
+        return isClosing && stored.cut() == null && next.equals(stored.withPasses(next.passes()));
     }
 
     private Control withCommits(Control control) {
@@ -391,7 +368,7 @@ final class Coordinator {
 
     private void write(Control next) {
         long start = fibers.now();
-        cell.update(_ -> next.withAliveAt(clusterTime(), closer == null ? next.delays() : closer.save()));
+        cell.update(_ -> next.withAliveAt(clusterTime(), closing.save(next)));
         wroteAt = start;
         decided.raise();
     }

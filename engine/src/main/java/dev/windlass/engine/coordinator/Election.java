@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.closing.ClientPorts;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.platform.Lineup;

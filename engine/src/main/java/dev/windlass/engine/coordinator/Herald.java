@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
@@ -18,7 +17,6 @@ import java.util.stream.IntStream;
  * its length, and only rounds and probes ask for an answer.
  */
 final class Herald {
-    private static final long MIN_ROUND_MILLIS = 250;
     private static final int NODES_AT_ONCE = 16;
 
     private final NodeContext node;
@@ -57,13 +55,8 @@ final class Herald {
                 node.platform().scheduler().wallMillis() - node.fibers().now();
     }
 
-    /** Returns the length of a round, which holds the coordinator to about 2,000 reports a second. */
     long roundMillis() {
-        return roundMillis(node.lineup());
-    }
-
-    static long roundMillis(Lineup lineup) {
-        return Math.max(MIN_ROUND_MILLIS, lineup.count() / 2);
+        return Directive.roundMillis(node.lineup());
     }
 
     /** Returns the cluster's time, carried forward from when a majority of the voters was last heard. */

@@ -1,21 +1,19 @@
 package dev.windlass.engine.ingest;
 
-import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.memory.CallMemory;
+import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Retries;
 import dev.windlass.engine.wire.Message;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /** Takes a client's submissions to the owners of their keys. Its methods are for threads that are not fibers. */
 public final class Gateway {
-    private static final int SAMPLED_RECORDS = 31;
-
     private final NodeContext node;
     private final Outstanding outstanding;
     private final Credit credit;
@@ -33,9 +31,7 @@ public final class Gateway {
     public Verdict submit(Submission submission) {
         Submit request = new Submit(partitionOf(submission.key()), submission);
         long[] windows = Part.windowsOf(submission.records(), _ -> true, node.settings());
-        long medianTime = medianTimeOf(submission.records());
-        Supplier<Verdict> call =
-                () -> outstanding.during(submission.key(), windows, medianTime, () -> callOwner(request));
+        Supplier<Verdict> call = () -> outstanding.during(submission.key(), windows, () -> callOwner(request));
         Optional<CallMemory> caller = CallMemory.current();
         // A batch that stays in this node needs no frame, and its rows are counted by the intake.
         return node.fibers()
@@ -49,26 +45,41 @@ public final class Gateway {
         node.fibers().spawn(() -> node.rpc().tell(keeperOf(key), new RefusedUnread(key)));
     }
 
-    private static long medianTimeOf(Rows records) {
-        int samples = Math.min(SAMPLED_RECORDS, records.size());
-        return LongStream.range(0, samples)
-                .map(sample -> records.get((int) (sample * records.size() / samples), 0))
-                .sorted()
-                .skip(samples / 2)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
+    /** Notes that a batch has been turned away of which nothing is known. It does not block. */
+    public void noteTurnedAway() {
+        node.fibers().runInTurn(outstanding::noteTurnedAway);
     }
 
     /** An owner may be missing, or unable to log, just because of a shortage. */
     private Verdict callOwner(Submit request) {
         node.view().turnAwayIfSlow(node.id());
         try {
-            return node.router().callOwner(request.partition(), request);
+            return callThroughFailover(request);
         } catch (EngineException e) {
             throw credit.shortage()
                     .filter(_ -> e.reason() == EngineException.Reason.UNAVAILABLE)
                     .map(room -> EngineException.unavailable(room.refusal() + ". " + e.getMessage()))
                     .orElse(e);
+        }
+    }
+
+    /**
+     * A node that loses its coordinator keeps a batch that it has taken, even once the client has given up. The retry may go to the
+     * very node that has fallen silent, and come back from there too late.
+     */
+    private Verdict callThroughFailover(Submit request) {
+        ClusterView view = node.view();
+        long keptUntil = node.fibers().now() + (view.isInContact() ? Retries.DETOUR_MILLIS + Retries.RETRY_MILLIS : 0);
+        try {
+            return node.router().callOwner(request.partition(), request);
+        } catch (EngineException e) {
+            if (e.reason() != EngineException.Reason.UNAVAILABLE
+                    || view.isInContact()
+                    || !view.changed()
+                            .await(view::isInContact, keptUntil - node.fibers().now())) {
+                throw e;
+            }
+            return node.router().callOwner(request.partition(), request);
         }
     }
 

@@ -1,20 +1,21 @@
 package dev.windlass.engine.ingest;
 
 import static dev.windlass.engine.protocol.Report.Delayed.NONE;
-import static dev.windlass.engine.protocol.Retries.NEXT_IN_QUEUE_MILLIS;
+import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -24,16 +25,20 @@ import java.util.function.Supplier;
  * that may be queued behind the last ones. The coordinator keeps their windows open.
  */
 public final class Outstanding {
-    /** A call that has taken this long is being delayed by the cluster. */
-    private static final long HELD_UP_MILLIS = 500;
+    /** A call or a batch that has waited this long has been delayed. What a node has seen stays in its reports for as long. */
+    private static final long DELAY_MILLIS = 1_000;
 
     private final NodeContext node;
     private final Runnable onChange;
     private final Refusals refusals;
     private final Set<Call> calls = new LinkedHashSet<>();
 
-    /** Until when each window may get the next batch of a queue. */
-    private final Map<Long, Long> queues = new HashMap<>();
+    private final PauseWatch pauses;
+
+    private final Map<Long, Report.Queued> queued = new TreeMap<>();
+
+    /** Until when each window may get a batch that was sent to other nodes. */
+    private final NavigableMap<Long, Long> diverted = new TreeMap<>();
 
     private final long startedAt;
     private long heldUpUntil = Long.MIN_VALUE;
@@ -43,14 +48,12 @@ public final class Outstanding {
         final long startedAt;
         final Refusals.Since since;
         final long firstWindow;
-        final long medianTime;
         long listedUntil = Long.MAX_VALUE;
 
-        Call(long startedAt, Refusals.Since since, long firstWindow, long medianTime) {
+        Call(long startedAt, Refusals.Since since, long firstWindow) {
             this.startedAt = startedAt;
             this.since = since;
             this.firstWindow = firstWindow;
-            this.medianTime = medianTime;
         }
     }
 
@@ -60,48 +63,63 @@ public final class Outstanding {
         this.onChange = onChange;
         this.refusals =
                 new Refusals(node.fibers()::now, this::since, node.settings().memoryBytes());
+        this.pauses = new PauseWatch(node, onChange);
         this.startedAt = node.fibers().now();
     }
 
     /** Makes a client's call, for a batch with records in those windows. */
-    Verdict during(String key, long[] windows, long medianTime, Supplier<Verdict> submit) {
-        Call call = new Call(now(), since(), firstFrom(node.view().progress().firstOpen(), windows), medianTime);
+    Verdict during(String key, long[] windows, Supplier<Verdict> submit) {
+        Call call = new Call(now(), since(), firstFrom(node.view().progress().firstOpen(), windows));
         calls.add(call);
-        boolean clientRetries = false;
+        boolean unavailable = false;
         try {
-            Verdict verdict = submit.get();
-            clientRetries = now() - call.startedAt >= TIMEOUT_MILLIS;
-            return verdict;
+            return submit.get();
         } catch (EngineException e) {
-            clientRetries = e.reason() == EngineException.Reason.UNAVAILABLE;
-            // An owner reports its own refusals, since it will see their retries. The call covers the time until it
-            // has.
+            unavailable = e.reason() == EngineException.Reason.UNAVAILABLE;
+            // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
             if (e.reason() == EngineException.Reason.OVERLOADED) {
-                call.listedUntil = now() + HELD_UP_MILLIS;
+                call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
             }
             throw e;
         } finally {
-            if (clientRetries) {
-                refusals.add(key, call.firstWindow, 0, RETRY_MILLIS);
-            }
-            end(call);
+            end(key, call, unavailable);
         }
+    }
+
+    /** Notes that a batch has been turned away that may be for any window, and whose retry nobody will recognise. */
+    void noteTurnedAway() {
+        diverted.put(node.view().progress().firstOpen(), now() + RETRY_MILLIS);
     }
 
     /** Notes that this node, as a batch's owner, has no room for it. The retry ends the wait, which can thus be generous. */
     void noteRefused(String key, long window, long bytes) {
-        refusals.add(key, window, bytes, RETRY_MILLIS + TIMEOUT_MILLIS);
+        refusals.add(key, window, bytes, DETOUR_MILLIS);
     }
 
     /** Notes that some node has turned a batch away without reading it. Its retry may also meet a silent node. */
     void noteUnread(String key) {
-        refusals.addUnread(key, RETRY_MILLIS + TIMEOUT_MILLIS + RETRY_MILLIS);
+        refusals.addUnread(key, RETRY_MILLIS + DETOUR_MILLIS);
     }
 
-    /** Notes that this node has logged a batch. If that had been turned away, its sender has time to send the next. */
-    void noteLogged(String key, List<Part> parts) {
-        if (refusals.remove(key) && !parts.isEmpty()) {
-            refusals.add(key, parts.getFirst().firstWindow(), 0, NEXT_IN_QUEUE_MILLIS);
+    /**
+     * Notes that this node has logged a batch, or found it logged. If that had been turned away, its sender has time to send the
+     * next. And if most of it is old, it has waited in its client, and so may others.
+     */
+    public void noteLogged(String key, List<Part> parts) {
+        boolean expected = refusals.remove(key);
+        if (parts.isEmpty() || node.view().progress().clock() == ClockMode.MANUAL) {
+            return;
+        }
+        if (expected) {
+            refusals.add(key, parts.getFirst().firstWindow(), 0, DELAY_MILLIS);
+        }
+        BatchAge age = BatchAge.of(parts);
+        long time = node.view().clusterTime();
+        if (time - age.medianTime() > DELAY_MILLIS) {
+            long window = node.settings().windowOf(age.medianTime());
+            boolean overdue =
+                    time - age.earliestTime() > node.settings().grace().toMillis();
+            queued.put(window, new Report.Queued(window, now() - startedAt, overdue));
         }
     }
 
@@ -113,11 +131,14 @@ public final class Outstanding {
     public Report.Delayed report() {
         refusals.expire();
         calls.removeIf(call -> call.listedUntil <= now());
-        queues.values().removeIf(until -> until <= now());
+        diverted.values().removeIf(until -> until <= now());
+        queued.values().removeIf(batch -> startedAt + batch.at() + DELAY_MILLIS <= now());
         return new Report.Delayed(
-                !refusals.isEmpty() || now() < heldUpUntil || calls.stream().anyMatch(this::isHeldUp),
+                now() < heldUpUntil || calls.stream().anyMatch(this::isHeldUp),
+                !refusals.isEmpty(),
                 refusals.firstWindow(),
-                queues.keySet().stream().reduce(NONE, Math::min),
+                diverted.isEmpty() ? NONE : diverted.firstKey(),
+                List.copyOf(queued.values()),
                 pending(),
                 now() - startedAt);
     }
@@ -127,6 +148,9 @@ public final class Outstanding {
         long dueBelow = dueBelow();
         long term = node.view().term();
         Map<Long, Long> sinceByWindow = new TreeMap<>();
+        if (pauses.isBehind()) {
+            sinceByWindow.put(0L, 0L);
+        }
         refusals.unread().forEach(since -> sinceByWindow.merge(0L, since.sequenceIn(term), Math::min));
         calls.stream()
                 .filter(call -> call.firstWindow < dueBelow)
@@ -136,18 +160,19 @@ public final class Outstanding {
                 .toList();
     }
 
-    /** A batch of mostly old records has waited in its client, and so may others. A few old records are mere stragglers. */
-    private void end(Call call) {
+    /** A client that has timed out retries whatever the outcome. One that is refused promptly has only to ask another node. */
+    private void end(String key, Call call, boolean unavailable) {
         if (call.listedUntil == Long.MAX_VALUE) {
             calls.remove(call);
-            long window = node.settings().windowOf(call.medianTime);
-            if (call.medianTime < node.view().clusterTime() - NEXT_IN_QUEUE_MILLIS
-                    && window >= node.view().progress().firstOpen()) {
-                queues.put(window, now() + NEXT_IN_QUEUE_MILLIS);
-            }
         }
+        long tookMillis = now() - call.startedAt;
         if (isHeldUp(call)) {
-            heldUpUntil = now() + NEXT_IN_QUEUE_MILLIS;
+            heldUpUntil = Math.max(heldUpUntil, Math.min(now(), call.startedAt + TIMEOUT_MILLIS) + DELAY_MILLIS);
+            if (tookMillis < DETOUR_MILLIS && (unavailable || tookMillis >= TIMEOUT_MILLIS)) {
+                refusals.add(key, call.firstWindow, 0, Math.min(RETRY_MILLIS, DETOUR_MILLIS - tookMillis));
+            }
+        } else if (unavailable && call.firstWindow != NONE) {
+            diverted.put(call.firstWindow, now() + RETRY_MILLIS);
         }
         if (call.firstWindow < dueBelow()) {
             onChange.run();
@@ -155,7 +180,7 @@ public final class Outstanding {
     }
 
     private boolean isHeldUp(Call call) {
-        return now() - call.startedAt >= HELD_UP_MILLIS;
+        return now() - call.startedAt >= DELAY_MILLIS;
     }
 
     private Refusals.Since since() {

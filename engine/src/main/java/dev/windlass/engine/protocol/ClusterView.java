@@ -45,6 +45,7 @@ public final class ClusterView {
     private long sequence;
     private Directive.Starvation starvation = Directive.Starvation.NONE;
     private long contactUntil = Long.MIN_VALUE;
+    private long contactSince;
     private long clusterTimeOffset;
     private long heardAt;
     private long steadySince;
@@ -83,6 +84,7 @@ public final class ClusterView {
         batch = directive.batch();
         Directive.Authority authority = directive.authority();
         if (authority != null) {
+            contactSince = isInContact() ? contactSince : fibers.now();
             contactUntil = fibers.now() - authority.ageMillis() + CONTACT_MILLIS;
             clusterTimeOffset = authority.clusterTime() - fibers.now();
             latestTime.read(authority.latestTime());
@@ -196,6 +198,11 @@ public final class ClusterView {
 
     public boolean isInContact() {
         return fibers.now() < contactUntil;
+    }
+
+    /** Returns for how long this node has been in contact without a break. */
+    public long contactMillis() {
+        return isInContact() ? fibers.now() - contactSince : 0;
     }
 
     /** Tells whether the coordinator is sure to hear a node, and so is not about to move its partitions. */

@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.budget.Allowance;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.wire.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,13 @@ public record Directive(
         @Nullable Duties duties,
         @Nullable Allowance allowance)
         implements Message {
+    private static final long MIN_ROUND_MILLIS = 250;
+
+    /** Returns how often every node is asked for a report, which holds the coordinator to about 2,000 reports a second. */
+    public static long roundMillis(Lineup lineup) {
+        return Math.max(MIN_ROUND_MILLIS, lineup.count() / 2);
+    }
+
     /** Returns this directive with the parts that differ from node to node. */
     public Directive with(@Nullable Plan lacked, @Nullable Duties own, @Nullable Allowance granted) {
         return new Directive(

@@ -64,6 +64,7 @@ public record Report(
      * The node's input.
      *
      * @param accepting whether all its partitions can log input
+     * @param acceptingMillis for how long that has been so, with the node in contact with a coordinator
      * @param sealedBelow earlier windows are closed here, and all their input is logged and counted
      * @param waiting the first of those that have input here and are not published
      * @param listedBelow no earlier window is left out of {@code waiting}
@@ -74,6 +75,7 @@ public record Report(
      */
     public record Input(
             boolean accepting,
+            long acceptingMillis,
             Delayed delayed,
             long sealedBelow,
             List<WindowCount> waiting,
@@ -87,16 +89,29 @@ public record Report(
     /**
      * The batches that the node knows to be on their way.
      *
-     * @param any whether it is holding up a batch, or expects one back that was turned away
-     * @param refusedWindow the first window that a batch needs which it expects back
-     * @param queuedWindow the first open window from which most of a batch was, that came old and within the last second
+     * @param holdsUp whether a call is taking long in it
+     * @param pushesBack whether it expects a batch back for which it had no room or no time
+     * @param refusedWindow the first window that such a batch needs
+     * @param divertedWindow the first window that a batch needs which it has just sent to other nodes
+     * @param queued the batches that it has just logged and that had waited in their clients, the last for each window
      * @param pending the batches that it has not dealt with and that may be for a due window, the oldest for each, by window
      * @param watchedMillis for how long this process has been keeping track
      */
     public record Delayed(
-            boolean any, long refusedWindow, long queuedWindow, List<Pending> pending, long watchedMillis) {
+            boolean holdsUp,
+            boolean pushesBack,
+            long refusedWindow,
+            long divertedWindow,
+            List<Queued> queued,
+            List<Pending> pending,
+            long watchedMillis) {
         /** Stands for no window. */
         public static final long NONE = Long.MAX_VALUE;
+
+        /** Tells whether the node sees no client being delayed. */
+        public boolean isCalm() {
+            return !holdsUp && !pushesBack && divertedWindow == NONE;
+        }
 
         /** Returns the first window that a batch may need which came before a directive, and is still pending. */
         public long firstPendingBefore(long sequence) {
@@ -110,6 +125,14 @@ public record Report(
             return !earlier.pending.isEmpty() && !pending.contains(earlier.pending.getFirst());
         }
     }
+
+    /**
+     * A batch of mostly old records.
+     *
+     * @param at when it was logged, as {@link Delayed#watchedMillis}
+     * @param overdue whether it had waited for longer than the grace
+     */
+    public record Queued(long window, long at, boolean overdue) {}
 
     /** A batch that may have records from that window on. It came after the directive with the sequence {@code since}. */
     public record Pending(long window, long since) {}

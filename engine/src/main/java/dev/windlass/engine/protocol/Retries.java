@@ -8,8 +8,8 @@ public final class Retries {
     /** It sends the request again within 2 s of a time-out or a refusal. The rest is for the request to arrive. */
     public static final long RETRY_MILLIS = 2_250;
 
-    /** It sends the next batch of its queue within this time of a verdict. */
-    public static final long NEXT_IN_QUEUE_MILLIS = 1_000;
+    /** So a request that meets a silent node reaches another this much later. */
+    public static final long DETOUR_MILLIS = TIMEOUT_MILLIS + RETRY_MILLIS;
 
     private Retries() {}
 }

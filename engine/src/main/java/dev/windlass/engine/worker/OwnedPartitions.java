@@ -5,6 +5,7 @@ import dev.windlass.engine.Limit;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.ingest.Admission;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Outstanding;
@@ -36,10 +37,14 @@ final class OwnedPartitions {
     private final Signal changed;
     private long adoptedEpoch;
 
+    /** Runs while every partition can log input. */
+    private final Timeout accepting;
+
     /** {@code onChange} is told when what the node has to report may have changed, and must raise {@code changed}. */
     OwnedPartitions(NodeContext node, Signal changed, Runnable onChange) {
         this.node = node;
         this.changed = changed;
+        this.accepting = new Timeout(node.fibers()::now);
         this.admission = new Admission(node, this::inputLogs, new Outstanding(node, onChange));
         this.replicas = new Replicas(node);
         this.shared = new Partition.Shared(
@@ -70,6 +75,7 @@ final class OwnedPartitions {
         }
         partitions.values().forEach(partition -> partition.state().ifPresent(StateLog::expectRollBack));
         replicas.makeRoom();
+        reviewAccepting();
     }
 
     void direct(Duties duties) {
@@ -137,8 +143,12 @@ final class OwnedPartitions {
                         .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
                         .toList(),
                 batchWindows);
+        reviewAccepting();
         return new Report.Input(
-                partitions.values().stream().allMatch(Partition::isAccepting),
+                accepting.isRunning(),
+                accepting.isRunning()
+                        ? Math.min(accepting.elapsed(), node.view().contactMillis())
+                        : 0,
                 admission.outstanding().report(),
                 sealedBelow,
                 waiting,
@@ -185,6 +195,10 @@ final class OwnedPartitions {
         if (!opening.isEmpty()) {
             shared.opening().shareWith(opening.size(), opening.indexOf(node.id()));
         }
+    }
+
+    private void reviewAccepting() {
+        accepting.runWhile(partitions.values().stream().allMatch(Partition::isAccepting));
     }
 
     private List<InputLog> inputLogs() {

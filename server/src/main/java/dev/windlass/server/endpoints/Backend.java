@@ -136,9 +136,13 @@ public final class Backend {
 
     /** Tells the engine of a batch that was refused before it got there, so that its window waits for the retry. */
     void notePushBack(String key) {
-        // A batch without a valid key cannot be retried safely.
-        if (engine != null && Ingest.isKey(key)) {
+        if (engine == null) {
+            return;
+        }
+        if (Ingest.isKey(key)) {
             engine().notePushBack(key);
+        } else {
+            engine().noteTurnedAway();
         }
     }
 

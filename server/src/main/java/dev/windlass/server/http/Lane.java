@@ -67,6 +67,11 @@ public final class Lane {
         return new Pass(key, threads);
     }
 
+    /** Notes a request that was refused for now before its sender was known. Its key is therefore not to be trusted. */
+    void noteTurnedAway() {
+        onRefusal.accept("");
+    }
+
     private Problem refusal(String key, String detail) {
         onRefusal.accept(key);
         return new Problem(HttpStatus.TOO_MANY_REQUESTS_429, detail);

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpStatus;
@@ -86,15 +87,12 @@ final class Router extends Handler.Abstract {
 
     private void dispatch(Request request, Response response, Callback callback)
             throws IOException, InterruptedException {
-        LimitedConnector.refuseIfSurplus(request);
-        sites.check(request);
         List<String> path = Route.segments(path(request));
-        Route route = routes.stream()
+        Optional<Route> found = routes.stream()
                 .filter(candidate -> candidate.methods().contains(request.getMethod()) && candidate.matches(path))
-                .findFirst()
-                .orElseThrow(() -> noRoute(request));
-        request.setAttribute(Route.class.getName(), route);
-        Guard.Visit visit = guard.admit(arrival(request, route));
+                .findFirst();
+        Guard.Visit visit = admit(request, found);
+        Route route = found.orElseThrow();
         Work answer = () -> {
             answer(route, path, visit, request, response);
             callback.succeeded();
@@ -103,6 +101,21 @@ final class Router extends Handler.Abstract {
             Thread.startVirtualThread(() -> orFail(request, response, callback, answer));
         } else {
             answer.run();
+        }
+    }
+
+    private Guard.Visit admit(Request request, Optional<Route> found) throws IOException, InterruptedException {
+        try {
+            LimitedConnector.refuseIfSurplus(request);
+            sites.check(request);
+            Route route = found.orElseThrow(() -> noRoute(request));
+            request.setAttribute(Route.class.getName(), route);
+            return guard.admit(arrival(request, route));
+        } catch (Problem problem) {
+            if (problem.isTemporary()) {
+                found.ifPresent(route -> route.lane().noteTurnedAway());
+            }
+            throw problem;
         }
     }
 

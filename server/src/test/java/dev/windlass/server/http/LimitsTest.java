@@ -13,10 +13,14 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LimitsTest {
     private static final String GET = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n";
@@ -54,6 +58,34 @@ class LimitsTest {
             }
             RunningCluster.await("the place to be free", () -> node.get("/").status() == 200);
         }
+    }
+
+    /** The engine keeps a window open for the retry of a batch, but not on the word of a sender whom nobody has checked. */
+    @ParameterizedTest
+    @CsvSource({"503,1", "429,1", "401,0"})
+    void aLaneHearsOfWhatTheGuardRefusesForNowButNotItsKey(int status, int reports) throws IOException {
+        List<String> refused = new CopyOnWriteArrayList<>();
+        Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
+        Route route = new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()));
+        Guard guard = _ -> {
+            throw new Problem(status, "No");
+        };
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (HttpServer server = HttpServer.start(
+                        address,
+                        List.of(),
+                        List.of(route),
+                        Optional.empty(),
+                        guard,
+                        Capacity.unlimited(),
+                        (_, _, _) -> {},
+                        8);
+                Socket call = new Caller(server.port())
+                        .open("GET / HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k\r\nConnection: close\r\n\r\n")) {
+            assertThat(new String(call.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 " + status);
+        }
+
+        assertThat(refused).isEqualTo(Collections.nCopies(reports, ""));
     }
 
     @Test

@@ -230,10 +230,10 @@ class DelayedBatchesTest {
         });
     }
 
-    /** They may be the head of a queue, whose next batch has a second to be sent and may then find the port closed. */
+    /** They may be the head of a queue that has lost the 3 s since the crash, and whose next batch finds the port closed again. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void stragglersAfterACrashCostOneRetryAndNoTimeOut(int seed) {
+    void stragglersAfterACrashCostWhatTheyMayHaveLostAndOneRetry(int seed) {
         Scenario s = onWallClock(seed);
         s.windowMillis = 20_000;
         s.grace = Duration.ofSeconds(5);
@@ -247,11 +247,10 @@ class DelayedBatchesTest {
                     .mapToObj(_ -> send(s, timesIn(s, window)))
                     .toList()
                     .forEach(CompletableFuture::join);
-            long lastVerdictAt = s.clients.watermark().now();
             s.await("publish", () -> s.clients.reader().latest(0).orElse(0L) >= window);
 
             assertThat(lateRecords).isZero();
-            assertThat(s.clients.watermark().now() - lastVerdictAt).isLessThan(3_800);
+            assertThat(s.clients.watermark().now() - due).isLessThan(3_000 + 2_250 + 750);
         });
     }
 

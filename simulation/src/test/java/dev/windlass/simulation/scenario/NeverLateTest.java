@@ -7,6 +7,7 @@ import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.world.Slowness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A record that is sent, or queued behind one that was sent, before its window is due is never late through a failure. Every
@@ -38,9 +40,6 @@ class NeverLateTest {
     private long end;
     private long due;
     private long epochAtStrike;
-
-    /** A request may time out in a healthy node first, and come back from the silent one after the wait for that has ended. */
-    private long promisedUntil = Long.MAX_VALUE;
 
     private int late;
 
@@ -78,7 +77,6 @@ class NeverLateTest {
     void whatIsSentInTheGraceOutlastsAFailure(Failure failure, int beforeDueMillis, boolean ofCoordinator) {
         run(() -> {
             strike(failure, due - beforeDueMillis, ofCoordinator);
-            promisedUntil = failure == Failure.CRASH ? Long.MAX_VALUE : now() + SILENCE_MILLIS;
             sleepUntil(Math.min(due - 20, now() + SILENCE_MILLIS - failure.retryMillis));
             IntStream.range(0, 20).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
 
@@ -98,11 +96,8 @@ class NeverLateTest {
 
             // Clients that have timed out meanwhile may meet the silent node only with their retry.
             boolean timedOut = failure != Failure.CRASH && downMillis > 3_500;
-            assertThat(lagMillis())
-                    .isLessThan(
-                            timedOut
-                                    ? 10_000
-                                    : Math.max(failure.retryMillis, downMillis + leaseOf(ofCoordinator)) + 600);
+            assertThat(lagMillis()).isLessThan(timedOut ? 10_000 : Math.max(failure.retryMillis, downMillis) + 600);
+            assertThat(lagWithoutRetryWaitMillis()).isLessThan(Math.max(downMillis, 1_000) + 500);
         });
     }
 
@@ -126,11 +121,21 @@ class NeverLateTest {
 
             WindowSummary summary = s.cluster.engine(s.nodes - 1).summary(window, Duration.ZERO);
             assertThat(summary.publishedAt() - due)
-                    .isBetween(
-                            Math.min(2_000L, SILENCE_MILLIS - beforeDueMillis),
-                            Math.max(2_000, downMillis + leaseOf(ofCoordinator)) + 600);
-            assertThat(summary.publishedAt() - due - summary.retryWaitMillis())
-                    .isBetween(0L, downMillis + leaseOf(ofCoordinator) + 600);
+                    .isBetween(Math.min(2_000L, SILENCE_MILLIS - beforeDueMillis), Math.max(2_000, downMillis) + 600);
+            assertThat(summary.publishedAt() - due - summary.retryWaitMillis()).isBetween(0L, downMillis + 600);
+        });
+    }
+
+    /** The node is no voter, so the metadata store has no leader to elect. */
+    @ParameterizedTest
+    @ValueSource(ints = {9_000, 5_100, 3_000, 1_000})
+    void butForThatWaitAWorkersCrashCostsAboutASecondAtMost(int beforeDueMillis) {
+        s.nodes = 7;
+        run(() -> {
+            strike(Failure.CRASH, due - beforeDueMillis, false);
+
+            assertThat(lagMillis()).isLessThan(2_600);
+            assertThat(lagWithoutRetryWaitMillis()).isLessThan(1_500);
         });
     }
 
@@ -185,10 +190,8 @@ class NeverLateTest {
             // Clients retry once more if ingest has had to wait for the nodes to return.
             long retryMillis = Failure.CRASH.retryMillis;
             assertThat(lagMillis())
-                    .isLessThan((downMillis < 20_000
-                                    ? Math.max(retryMillis, downMillis + leaseOf(true))
-                                    : downMillis + retryMillis)
-                            + 600);
+                    .isLessThan(
+                            (downMillis < 20_000 ? Math.max(retryMillis, downMillis) : downMillis + retryMillis) + 600);
         });
     }
 
@@ -231,18 +234,170 @@ class NeverLateTest {
         });
     }
 
-    @Test
-    void aSenderThatIsBehindByItsOwnFaultGainsLittleFromACrash() {
+    /** Without the outage each record would be sent as it is made. The sender is never faster than one batch in that gap. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 3_000, 4_500})
+    void aQueueMayPauseBetweenItsBatchesForAsLongAsTheGrace(int gapMillis) {
         run(() -> {
-            strike(Failure.CRASH, due - 1_000, false);
-            CompletableFuture<Void> published =
-                    s.world.fork(() -> assertThat(lagMillis()).isLessThan(10_000));
-            while (!published.isDone()) {
-                s.world.start(() -> s.clients.writer().submitAt(end - 1));
-                s.world.sleep(200);
+            long start = now();
+            s.world.after(5_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 20_000)));
+            Writer writer = s.clients.newSlowestWriter();
+            for (long time = start; time < start + 100_000; time += gapMillis * 5L / 4) {
+                sleepUntil(Math.max(time, now() + gapMillis));
+                late += writer.submitAt(time).accepts(time) ? 0 : 1;
             }
-            published.join();
+
+            assertNoneIsLate();
         });
+    }
+
+    /** Without the failure the last batch of each queue would be sent half a second before the window is due. */
+    @Test
+    void aQueueWithPausesOutlastsACrashInTheGrace() {
+        run(() -> {
+            strike(Failure.CRASH, due - 2_100, false);
+            sleepUntil(due - 2_000);
+            IntStream.range(0, 20)
+                    .forEach(_ -> senders.add(s.world.fork(() -> {
+                        Writer writer = s.clients.newSlowestWriter();
+                        submit(writer, end - 1);
+                        s.world.sleep(1_500);
+                        submit(writer, end - 1);
+                    })));
+
+            assertThat(lagMillis()).isLessThan(10_000);
+            assertNoneIsLate();
+        });
+    }
+
+    static Stream<Arguments> failuresAndReturns() {
+        return failuresAndTimes()
+                .map(Arguments::get)
+                .filter(given -> given[0] != Failure.REFUSES_PEERS_WHILE_CLIENTS_HANG)
+                .flatMap(given -> IntStream.of(6_000, 8_500, 60_000)
+                        .mapToObj(awayMillis -> Arguments.of(given[0], given[1], given[2], awayMillis)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("failuresAndReturns")
+    void stragglersThatNeverEndTakeNoFailureTo10Seconds(
+            Failure failure, int beforeDueMillis, boolean ofCoordinator, int awayMillis) {
+        run(() -> {
+            CompletableFuture<Void> stragglers = s.world.fork(this::straggle);
+            int victim = strike(failure, due - beforeDueMillis, ofCoordinator);
+            s.world.after(awayMillis * 1_000L, () -> {
+                if (failure == Failure.PAUSE) {
+                    s.cluster.process(victim).resume();
+                } else {
+                    s.cluster.start(victim);
+                }
+            });
+
+            assertThat(lagMillis()).isLessThan(10_000);
+            stragglers.join();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norDoTheyTakeANodeThatHasBeenSlowForLongTo10Seconds(Slowness slowness) {
+        run(() -> {
+            var _ = slowness.inflictOn(s.world, s.cluster.process(3).machine());
+            window += 2;
+            end += 2L * s.windowMillis;
+            due += 2L * s.windowMillis;
+            s.world.start(() -> {
+                while (now() < due - 10_000) {
+                    s.world.start(() -> s.clients.writer().submitAt(now() - 6_000));
+                    s.world.sleep(100);
+                }
+            });
+            CompletableFuture<Void> stragglers = s.world.fork(this::straggle);
+
+            assertThat(lagMillis()).isLessThan(10_000);
+            stragglers.join();
+        });
+    }
+
+    @Test
+    void stragglersHoldNoWindowWithoutAFailureNorLongAfterOne() {
+        run(() -> {
+            s.world.start(() -> {
+                while (now() < due + 2L * s.windowMillis) {
+                    s.world.start(() -> s.clients.writer().submitAt(now() - 4_500));
+                    s.world.sleep(200);
+                }
+            });
+            assertThat(lagMillis()).isLessThan(300);
+
+            int victim = strike(Failure.PAUSE, due + 1_000, false);
+            s.world.sleep(8_000);
+            s.cluster.process(victim).resume();
+            window += 2;
+            due += 2L * s.windowMillis;
+
+            assertThat(lagMillis()).isLessThan(300);
+        });
+    }
+
+    /** As when its guard cannot check tokens. Whoever causes such refusals need not be a client, so they hold little. */
+    @Test
+    void aBatchThatANodeTurnsAwayUnseenIsWaitedForButNotForEver() {
+        run(() -> {
+            Writer writer = s.clients.newSlowestWriter();
+            sleepUntil(due - 20);
+            senders.add(s.world.fork(() -> {
+                s.world.sleep(6_000);
+                submit(writer, end - 1);
+            }));
+            s.world.start(() -> {
+                while (now() < due + 20_000) {
+                    s.cluster.process(2).start(() -> s.cluster.engine(2).noteTurnedAway());
+                    s.world.sleep(2_000);
+                }
+            });
+
+            assertThat(lagMillis()).isLessThan(10_000);
+            assertNoneIsLate();
+        });
+    }
+
+    /** The coordinator does not miss a node for so short a time. The node takes a moment to read what has arrived. */
+    @Test
+    void aBatchThatWaitsOutAShortPauseIsNotLate() {
+        run(() -> {
+            sleepUntil(due - 30);
+            s.cluster.process(3).pause();
+            s.world.sleep(230);
+            s.cluster.process(3).resume();
+            s.world.sleep(50);
+            send(s.clients.newSlowestWriter(), end - 1);
+
+            assertNoneIsLate();
+        });
+    }
+
+    /** The owners take input all along, so all of the lag is the wait for the old coordinator's own clients. */
+    @Test
+    void aChangeOfCoordinatorThatKeepsThePlanGivesNoGraceBack() {
+        run(() -> {
+            int coordinator = SuccessionTest.relieveCoordinator(s);
+            strike(Failure.CRASH, due - 4_500, true);
+            s.clients.publish(window);
+
+            assertThat(s.clients.status().coordinator()).isNotEqualTo(coordinator);
+            assertThat(s.clients.status().epoch()).isEqualTo(epochAtStrike);
+            assertThat(lagWithoutRetryWaitMillis()).isLessThan(150);
+        });
+    }
+
+    /** Sends batches that are 4.5 s old, and from the close on ones for its window, until that is published. */
+    private void straggle() {
+        sleepUntil(due - 10_000);
+        while (now() < due + 12_000) {
+            s.world.start(() -> s.clients.writer().submitAt(Math.min(end - 1, now() - 4_500)));
+            s.world.sleep(100);
+        }
     }
 
     private void run(Runnable script) {
@@ -258,7 +413,7 @@ class NeverLateTest {
         });
     }
 
-    private void strike(Failure failure, long time, boolean ofCoordinator) {
+    private int strike(Failure failure, long time, boolean ofCoordinator) {
         sleepUntil(time - 50);
         ClusterStatus[] before = new ClusterStatus[1];
         s.await("name the coordinator", () -> {
@@ -266,15 +421,11 @@ class NeverLateTest {
             return before[0] != null && before[0].coordinator() >= 0;
         });
         epochAtStrike = before[0].epoch();
-        int victim = ofCoordinator ? before[0].coordinator() : 3;
+        int victim = ofCoordinator ? before[0].coordinator() : s.nodes - 2;
         sleepUntil(time);
         s.world.logFault(failure + " on node " + victim);
         failure.strike.accept(s, victim);
-    }
-
-    /** A new coordinator publishes nothing until the old one's lease has run out. */
-    private static long leaseOf(boolean ofCoordinator) {
-        return ofCoordinator ? 1_500 : 0;
+        return victim;
     }
 
     /** Two nodes may hold two of a ledger's three copies, and then the cluster waits for one of them. */
@@ -303,17 +454,25 @@ class NeverLateTest {
     }
 
     private void send(Writer writer, long time) {
-        senders.add(s.world.fork(() -> {
-            if (!writer.submitAt(time).accepts(time) && now() < promisedUntil) {
-                late++;
-            }
-        }));
+        senders.add(s.world.fork(() -> submit(writer, time)));
+    }
+
+    private void submit(Writer writer, long time) {
+        if (!writer.submitAt(time).accepts(time)) {
+            late++;
+        }
     }
 
     /** Waits until the last node, which no failure here strikes, shows the window. */
     private long lagMillis() {
+        s.world.sleep(Math.max(0, due - now()));
         s.await("publish", () -> s.clients.reader().latest(s.nodes - 1).orElse(0L) >= window);
         return now() - due;
+    }
+
+    private long lagWithoutRetryWaitMillis() {
+        WindowSummary summary = s.cluster.engine(s.nodes - 1).summary(window, Duration.ofMinutes(1));
+        return summary.publishedAt() - due - summary.retryWaitMillis();
     }
 
     private void assertNoneIsLate() {

@@ -102,7 +102,7 @@ class SuccessionTest {
     }
 
     /** Has the coordinator hand its partitions over, so that it is like one of a large cluster, and returns it. */
-    private static int relieveCoordinator(Scenario s) {
+    static int relieveCoordinator(Scenario s) {
         int node = s.clients.status().coordinator();
         s.cluster.process(node).start(() -> s.cluster.engine(node).handOver(Duration.ofMinutes(1)));
         s.await(

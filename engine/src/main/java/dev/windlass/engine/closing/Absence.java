@@ -1,5 +1,6 @@
-package dev.windlass.engine.coordinator;
+package dev.windlass.engine.closing;
 
+import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 
@@ -17,7 +18,7 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt) {
     static final long LIMIT_MILLIS = 10_000;
 
     /** Keeps the lag that one absence causes, publishing included, within the same limit. */
-    private static final long LIMIT_PAST_DUE_MILLIS = LIMIT_MILLIS - 500;
+    private static final long LIMIT_PAST_DUE_MILLIS = LIMIT_MILLIS - 1_000;
 
     boolean isOver() {
         return settledAt != NEVER;
@@ -25,12 +26,17 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt) {
 
     /** Returns how much later a request that has met the node may reach another. */
     long detourMillis() {
-        return (refusedAt == NEVER ? TIMEOUT_MILLIS : 0) + RETRY_MILLIS;
+        return refusedAt == NEVER ? DETOUR_MILLIS : RETRY_MILLIS;
     }
 
     /** Tells whether a client may have left the node for another. One that was back within the time-out has kept its clients. */
     boolean sendsClientsOn() {
         return refusedAt != NEVER || settledAt >= lastSign + detourMillis();
+    }
+
+    /** Tells whether it is more than a stutter, which may go on for hours and merely slows a node's clients. */
+    boolean stopsClients(long now) {
+        return sendsClientsOn() && (refusedAt != NEVER || now >= lastSign + RETRY_MILLIS);
     }
 
     Absence withRefusedAt(long time) {

@@ -1,7 +1,8 @@
-package dev.windlass.engine.coordinator;
+package dev.windlass.engine.closing;
+
+import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 
 import dev.windlass.engine.platform.Lineup;
-import dev.windlass.engine.protocol.Retries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,14 +13,11 @@ import java.util.stream.Stream;
  * What has lately kept clients' requests from being logged. It is saved with the coordinator's lease, so a successor goes on
  * from it. All times are on one monotonic line that runs through the coordinators' terms.
  */
-final class Delays {
+public final class Delays {
     /** Before any window, and far from overflowing. */
     private static final long LONG_AGO = Long.MIN_VALUE / 4;
 
     private static final int MAX_OUTAGES = 64;
-
-    /** A queue is taken to gain at least a tenth on the clock. A sender that gains less is behind by its own fault. */
-    private static final int MILLIS_PER_MILLI_REGAINED = 10;
 
     /** A stretch of time in which ingest was down. */
     record Outage(long from, long to) {}
@@ -28,36 +26,38 @@ final class Delays {
     record Sighting(long window, long until) {}
 
     /** The fields of this class, as of a moment that is given both on its own line and by the cluster's clock. */
-    record Saved(
+    public record Saved(
             long now,
             long clusterTime,
             List<Outage> outages,
             List<Absence> absences,
             List<Sighting> sightings,
-            long catchUpMillis) {
+            Queues.Saved queues) {
         /** Nothing is known of the time before, so none of it counts against the grace. */
-        static Saved beginningAt(long clusterTime) {
-            return new Saved(0, clusterTime, List.of(new Outage(LONG_AGO, 0)), List.of(), List.of(), 0);
+        public static Saved beginningAt(long clusterTime) {
+            return new Saved(0, clusterTime, List.of(new Outage(LONG_AGO, 0)), List.of(), List.of(), Queues.Saved.NONE);
         }
     }
 
     private final List<Outage> outages;
     private final List<Absence> absences;
     private final List<Sighting> sightings;
-
-    /** How long clients may still need to work off the queues that the cluster has caused. */
-    private long catchUpMillis;
+    private final Queues queues;
 
     Delays(Saved saved) {
         this.outages = new ArrayList<>(saved.outages());
         this.absences = new ArrayList<>(saved.absences());
         this.sightings = new ArrayList<>(saved.sightings());
-        this.catchUpMillis = saved.catchUpMillis();
+        this.queues = new Queues(saved.queues());
     }
 
     Saved save(long now, long clusterTime) {
         return new Saved(
-                now, clusterTime, List.copyOf(outages), List.copyOf(absences), List.copyOf(sightings), catchUpMillis);
+                now, clusterTime, List.copyOf(outages), List.copyOf(absences), List.copyOf(sightings), queues.save());
+    }
+
+    Queues queues() {
+        return queues;
     }
 
     /** Adds an outage that ends now. */
@@ -69,6 +69,14 @@ final class Delays {
         outages.add(new Outage(start, now));
         if (outages.size() > MAX_OUTAGES) {
             outages.removeFirst();
+        }
+    }
+
+    /** Takes back the part of the last outage in which ingest turns out to have been up. */
+    void endOutageAt(long time) {
+        if (!outages.isEmpty() && outages.getLast().to() > time) {
+            long from = outages.removeLast().from();
+            outages.add(new Outage(from, Math.max(from, time)));
         }
     }
 
@@ -106,31 +114,39 @@ final class Delays {
         return away().filter(absence -> absence.node() == node).findAny();
     }
 
-    /** Lets clients fall behind while the cluster delays them, and catch up while it does not. */
-    void notePassed(long from, long now, boolean nodesDelay, long limitMillis) {
-        boolean delayed = nodesDelay
-                || (!outages.isEmpty() && outages.getLast().to() > from)
-                || away().anyMatch(absence -> now < absence.lastSign() + absence.detourMillis());
-        long change = delayed ? Math.min(now - from, limitMillis) * MILLIS_PER_MILLI_REGAINED : from - now;
-        catchUpMillis = Math.clamp(catchUpMillis + change, 0, limitMillis * MILLIS_PER_MILLI_REGAINED);
+    /** Returns how far clients may have fallen behind since a moment, through outages and absences. */
+    long stoppedMillis(long from, long now) {
+        long stopped = absences.stream()
+                .filter(absence -> absence.stopsClients(now))
+                .mapToLong(absence -> Math.min(absence.settledAt(), absence.lastSign() + absence.detourMillis()))
+                .reduce(
+                        outages.isEmpty()
+                                ? from
+                                : Math.max(from, outages.getLast().to()),
+                        Math::max);
+        return Math.min(stopped, now) - from;
     }
 
-    /** Returns how far behind a client may be through the cluster's fault. */
-    long behindMillis() {
-        return catchUpMillis / MILLIS_PER_MILLI_REGAINED;
+    /** Returns the time since a moment in outages that had outlasted one node's failure. Their queues get that long to drain. */
+    long longOutageMillis(long since) {
+        return outages.stream()
+                .mapToLong(outage -> Math.max(0, outage.to() - Math.max(since, outage.from() + DETOUR_MILLIS)))
+                .sum();
+    }
+
+    /** Returns the absences for which windows still wait. */
+    Stream<Absence> awaited(long now) {
+        return away().filter(absence -> now < absence.lastSign() + Absence.LIMIT_MILLIS);
     }
 
     /**
      * Returns when the last request that is owed a window has reached a node that reports it. That is never earlier for a later
      * window. A request may meet every absent node in turn.
      */
-    long lastArrival(long window, long end, long due, long now) {
-        long seen = lastSighting(window);
-        long sentBy = Math.max(due, seen);
-        // A node that is gone for good no longer holds a window by itself, but still interrupts a queue that is
-        // draining.
-        boolean anyGone = away().anyMatch(absence -> now >= absence.lastSign() + Absence.LIMIT_MILLIS);
-        long last = anyGone ? seen + Retries.RETRY_MILLIS : sentBy;
+    long lastArrival(long window, long end, long due) {
+        long sentBy =
+                Math.max(Math.max(due, lastSighting(window)), queues.lastSent(window, due + longOutageMillis(end)));
+        long last = sentBy;
         long movedOnBy = sentBy;
         for (Absence absence : absences) {
             if (absence.sendsClientsOn()) {
@@ -146,6 +162,7 @@ final class Delays {
     void forget(long firstOpen, long end, long now, Lineup lineup) {
         outages.removeIf(outage -> outage.to() < end);
         sightings.removeIf(sighting -> sighting.window() < firstOpen);
+        queues.forgetBefore(firstOpen, now);
         absences.removeIf(
                 absence -> !lineup.contains(absence.node()) || absence.settledAt() < now - Absence.LIMIT_MILLIS);
     }

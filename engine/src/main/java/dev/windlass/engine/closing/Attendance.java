@@ -1,4 +1,4 @@
-package dev.windlass.engine.coordinator;
+package dev.windlass.engine.closing;
 
 import static dev.windlass.engine.protocol.Report.Delayed.NONE;
 
@@ -6,20 +6,16 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Retries;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /** Notes each {@link Absence} in the {@link Delays}. A node is absent once it has crashed or missed a round. */
 final class Attendance {
     private final NodeContext self;
     private final Fibers fibers;
-    private final Roster roster;
-    private final Herald herald;
+    private final Observer observer;
     private final ClientPorts ports;
     private final Delays delays;
     private final Map<Integer, Sign> lastSigns = new HashMap<>();
@@ -30,30 +26,35 @@ final class Attendance {
      *
      * @param round in which it came; rounds are counted only while the nodes are being asked
      * @param pendingWindow the first due window that a batch needed which was waiting in the node
+     * @param watchedMillis the time by the node's own count
      */
-    private record Sign(long time, long round, long pendingWindow) {}
+    private record Sign(long time, long round, long pendingWindow, long watchedMillis) {}
 
     /** Every node that was not absent when the delays were saved had just shown a sign of life. */
-    Attendance(NodeContext self, Roster roster, Herald herald, ClientPorts ports, Delays delays, Delays.Saved saved) {
+    Attendance(NodeContext self, Observer observer, ClientPorts ports, Delays delays, Delays.Saved saved) {
         this.self = self;
         this.fibers = self.fibers();
-        this.roster = roster;
-        this.herald = herald;
+        this.observer = observer;
         this.ports = ports;
         this.delays = delays;
-        this.offset = saved.now() + Math.max(0, herald.clusterTime() - saved.clusterTime()) - fibers.now();
-        roster.nodes().forEach(node -> lastSigns.put(node, new Sign(saved.now(), 0, NONE)));
+        this.offset = saved.now() + Math.max(0, observer.clusterTime() - saved.clusterTime()) - fibers.now();
+        self.lineup().nodes().forEach(node -> lastSigns.put(node, new Sign(saved.now(), 0, NONE, 0)));
         delays.away()
                 .forEach(absence ->
-                        lastSigns.put(absence.node(), new Sign(absence.lastSign(), Integer.MIN_VALUE, NONE)));
+                        lastSigns.put(absence.node(), new Sign(absence.lastSign(), Integer.MIN_VALUE, NONE, 0)));
     }
 
     /** Notes the last directive that this node heard from the previous coordinator, whose pending calls nobody knows. */
     void notePredecessor(int node, long heardAt) {
         if (node >= 0 && delays.absenceOf(node).isEmpty()) {
             long time = Math.max(lastSignOf(node).time(), heardAt + offset);
-            lastSigns.put(node, new Sign(time, 0, 0));
+            lastSigns.put(node, new Sign(time, 0, 0, 0));
         }
+    }
+
+    /** Returns when a node made its last report, by its own count. */
+    long watchedMillisOf(int node) {
+        return lastSignOf(node).watchedMillis();
     }
 
     /** Returns the time on the line of the delays. */
@@ -69,14 +70,19 @@ final class Attendance {
         long now = now();
         Sign last = lastSignOf(node);
         lastSigns.put(
-                node, new Sign(now, roster.round(), report.input().delayed().firstPendingBefore(Long.MAX_VALUE)));
+                node,
+                new Sign(
+                        now,
+                        observer.round(),
+                        report.input().delayed().firstPendingBefore(Long.MAX_VALUE),
+                        report.input().delayed().watchedMillis()));
         long awayMillis = now - last.time();
         boolean restarted = report.input().delayed().watchedMillis() < awayMillis;
         Optional<Absence> known = delays.absenceOf(node);
-        if (known.isEmpty() && !restarted && !missesRound(last)) {
+        if (known.isEmpty() && !restarted && !missesRound(last, now)) {
             return;
         }
-        long askedMillis = (roster.round() - last.round() + 1) * herald.roundMillis();
+        long askedMillis = (observer.round() - last.round() + 1) * observer.roundMillis();
         Absence ended = known.orElseGet(() -> begin(node, last, firstOpen))
                 .endedAt(now, restarted ? Absence.LIMIT_MILLIS : Math.min(awayMillis, askedMillis));
         delays.noteAbsence(ended);
@@ -89,20 +95,22 @@ final class Attendance {
     }
 
     /** Looks for nodes that have gone, and returns those that are present. */
-    Set<Integer> review(long firstOpen) {
-        Set<Integer> absent = delays.away().map(Absence::node).collect(Collectors.toCollection(HashSet::new));
-        roster.nodes()
-                .filter(node -> roster.isDown(node) || missesRound(lastSignOf(node)))
-                .filter(absent::add)
-                .forEach(node -> delays.noteAbsence(begin(node, lastSignOf(node), firstOpen)));
-        delays.away()
-                .filter(absence -> roster.isDown(absence.node()) && now() < absence.lastSign() + Absence.LIMIT_MILLIS)
+    BitSet review(long firstOpen) {
+        long now = now();
+        BitSet present = new BitSet();
+        self.lineup().nodes().forEach(present::set);
+        delays.away().forEach(absence -> present.clear(absence.node()));
+        for (int node = present.nextSetBit(0); node >= 0; node = present.nextSetBit(node + 1)) {
+            if (observer.isDown(node) || missesRound(lastSignOf(node), now)) {
+                present.clear(node);
+                delays.noteAbsence(begin(node, lastSignOf(node), firstOpen));
+            }
+        }
+        delays.awaited(now)
+                .filter(absence -> observer.isDown(absence.node()))
                 .toList()
                 .forEach(this::reviewClientPort);
-        return roster.nodes()
-                .filter(node -> !absent.contains(node))
-                .boxed()
-                .collect(Collectors.toCollection(TreeSet::new));
+        return present;
     }
 
     /**
@@ -130,10 +138,10 @@ final class Attendance {
     }
 
     private Sign lastSignOf(int node) {
-        return lastSigns.computeIfAbsent(node, _ -> new Sign(now(), roster.round(), NONE));
+        return lastSigns.computeIfAbsent(node, _ -> new Sign(now(), observer.round(), NONE, 0));
     }
 
-    private boolean missesRound(Sign last) {
-        return now() - last.time() > 2 * herald.roundMillis();
+    private boolean missesRound(Sign last, long now) {
+        return now - last.time() > 2 * observer.roundMillis();
     }
 }

@@ -1,4 +1,4 @@
-package dev.windlass.engine.coordinator;
+package dev.windlass.engine.closing;
 
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Network;
@@ -11,7 +11,7 @@ import java.util.Optional;
  * Tries the client ports of nodes that seem to be gone, since only a refusal there proves that a node holds no requests. Every
  * voter does so from the moment of a crash, so the next coordinator knows of it too.
  */
-final class ClientPorts {
+public final class ClientPorts {
     private static final long PAUSE_MILLIS = 250;
 
     /** What a port has done since a monotonic time. */
@@ -22,13 +22,13 @@ final class ClientPorts {
     private final Map<Integer, Long> watchedUntil = new HashMap<>();
     private final Map<Integer, Finding> findings = new HashMap<>();
 
-    ClientPorts(Fibers fibers, Network network) {
+    public ClientPorts(Fibers fibers, Network network) {
         this.fibers = fibers;
         this.network = network;
     }
 
     /** Keeps trying a node's port for as long as a window may wait for the node. */
-    void watch(int node) {
+    public void watch(int node) {
         if (watchedUntil.put(node, fibers.now() + Absence.LIMIT_MILLIS) == null) {
             fibers.spawn(() -> keepTrying(node));
         }

@@ -1,6 +1,6 @@
-package dev.windlass.engine.coordinator;
+package dev.windlass.engine.closing;
 
-import static dev.windlass.engine.coordinator.Absence.NEVER;
+import static dev.windlass.engine.closing.Absence.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -71,26 +71,28 @@ class DelaysTest {
                 long away = random.nextLong(400, 12_000);
                 drawn.noteAbsence(random.nextBoolean() ? absence : absence.endedAt(from + away, away));
                 drawn.noteSighting(random.nextInt(30), random.nextLong(30_000));
+                drawn.queues().noteStopped(random.nextLong(5_000), from, 85_000);
+                drawn.queues().noteHead(random.nextInt(30), random.nextLong(30_000));
             }
             Delays inherited = new Delays(drawn.save(30_000, 0));
             long grace = random.nextLong(6_000);
             long earlier = Long.MIN_VALUE;
             for (long window = 0; window < 30; window++) {
                 long end = 1_000 * (window + 1);
-                long arrival = Math.max(end + grace, drawn.lastArrival(window, end, end + grace, 30_000));
+                long arrival = Math.max(end + grace, drawn.lastArrival(window, end, end + grace));
                 assertThat(arrival)
                         .isGreaterThanOrEqualTo(earlier)
-                        .isEqualTo(Math.max(end + grace, inherited.lastArrival(window, end, end + grace, 30_000)));
+                        .isEqualTo(Math.max(end + grace, inherited.lastArrival(window, end, end + grace)));
                 earlier = arrival;
             }
         }
     }
 
     private long lastArrival() {
-        return delays.lastArrival(WINDOW, 60_000, 65_000, 65_000);
+        return delays.lastArrival(WINDOW, 60_000, 65_000);
     }
 
     private static Delays none() {
-        return new Delays(new Delays.Saved(0, 0, List.of(), List.of(), List.of(), 0));
+        return new Delays(new Delays.Saved(0, 0, List.of(), List.of(), List.of(), Queues.Saved.NONE));
     }
 }

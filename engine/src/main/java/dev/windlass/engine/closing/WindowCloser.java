@@ -1,0 +1,274 @@
+package dev.windlass.engine.closing;
+
+import static dev.windlass.engine.protocol.Report.Delayed.NONE;
+import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
+
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes windows on the wall clock. A request is <em>owed</em> a window if it was sent, or queued behind one that was sent,
+ * before that window was due.
+ *
+ * <ol>
+ *   <li>A window's age is the time since its end in which ingest was up. It is due once its age reaches the grace.
+ *   <li>A due window stays open until the {@linkplain Delays#lastArrival last request} that may be owed it has arrived, and
+ *       every node that is present has then confirmed that it has dealt with all that had arrived.
+ *   <li>A queue may pause between its batches for as long as the grace, since a slower sender is late without any failure. It
+ *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
+ *   <li>A window whose age reaches the bound closes in any case, unless a client holds it.
+ * </ol>
+ */
+public final class WindowCloser {
+    /** Leaves 5 s for publishing, of the 90 s that are promised. */
+    private static final long BOUND_MILLIS = 85_000;
+
+    private static final long LEAST_GAP_MILLIS = 500;
+
+    /** The windows before {@code below} close at that time, after they have waited so long for nothing but clients. */
+    public record Close(long below, long clusterTime, long retryWaitMillis) {}
+
+    /** What the first open window waits for. */
+    private sealed interface State {}
+
+    /** Its grace, or a client's hold. */
+    private record NotDue() implements State {}
+
+    /** Ingest to come back. If nobody was watching, it may turn out to have been up for some of the time since then. */
+    private record IngestDown(long unwatchedSince) implements State {}
+
+    /** Requests that have been delayed. */
+    private record AwaitingRetries() implements State {}
+
+    /** The nodes to answer the directive with that sequence. Only the windows before {@code below} were ready then. */
+    private record Confirming(long sequence, long below, long retryWaitMillis) implements State {}
+
+    private final NodeContext node;
+    private final EngineSettings settings;
+    private final Observer observer;
+    private final Delays delays;
+    private final Attendance attendance;
+    private final long graceMillis;
+    private final long gapMillis;
+
+    /** A full cluster gets room only by closing a window, and must be able to do so twice as often as one opens. */
+    private final long gapWhenFullMillis;
+
+    private final long boundMillis;
+    private final List<Report.Queued> newlyQueued = new ArrayList<>();
+    private State state;
+    private long now;
+    private long clusterTime;
+
+    /** The last moment at which something other than the wait for retries kept the window from being published. */
+    private long blockedAt;
+
+    /** Goes on from what an earlier coordinator has saved, if anything. The cluster's time must be known. */
+    public WindowCloser(NodeContext node, Observer observer, ClientPorts ports, Delays.@Nullable Saved inherited) {
+        Delays.Saved saved = inherited == null ? Delays.Saved.beginningAt(observer.clusterTime()) : inherited;
+        this.node = node;
+        this.settings = node.settings();
+        this.observer = observer;
+        this.delays = new Delays(saved);
+        this.attendance = new Attendance(node, observer, ports, delays, saved);
+        this.graceMillis = settings.grace().toMillis();
+        this.gapMillis = Math.max(graceMillis, RETRY_MILLIS);
+        this.gapWhenFullMillis = Math.clamp(settings.window().toMillis() / 2, LEAST_GAP_MILLIS, gapMillis);
+        this.boundMillis = Math.max(BOUND_MILLIS, graceMillis + Absence.LIMIT_MILLIS);
+        this.now = saved.now();
+        this.clusterTime = saved.clusterTime();
+        this.state = new IngestDown(now);
+        this.blockedAt = attendance.now();
+        delays.noteOutage(now, attendance.now());
+    }
+
+    /** Returns the first window that a cluster keeps open which has never had a plan, and so has turned all clients away. */
+    public static long firstOwedAtStart(EngineSettings settings, long clusterTime, Optional<Report> own) {
+        long refusingMillis = own.map(report -> report.input().delayed().watchedMillis())
+                .filter(millis -> millis < Absence.LIMIT_MILLIS)
+                .orElse(Absence.LIMIT_MILLIS);
+        return settings.windowOf(clusterTime - refusingMillis - settings.grace().toMillis());
+    }
+
+    /** Notes when this node last heard the previous coordinator. It comes before any report. */
+    public void notePredecessor(int predecessor, long heardAt) {
+        attendance.notePredecessor(predecessor, heardAt);
+    }
+
+    public void noteReport(int sender, Report report, long firstOpen) {
+        Report.Delayed delayed = report.input().delayed();
+        long known = attendance.watchedMillisOf(sender);
+        delayed.queued().stream()
+                .filter(batch -> batch.at() >= known || delayed.watchedMillis() < known)
+                .forEach(newlyQueued::add);
+        attendance.noteReport(sender, report, firstOpen, state instanceof IngestDown);
+    }
+
+    public Delays.Saved save() {
+        return delays.save(now, clusterTime);
+    }
+
+    /** Returns the windows that may be closed now, if any. Called several times a second. */
+    public Optional<Close> advance(Plan plan, long firstOpen, long firstHeld) {
+        long before = now;
+        now = attendance.now();
+        clusterTime = observer.clusterTime();
+        BitSet present = attendance.review(firstOpen);
+        boolean up = observeIngest(plan, present, before);
+        observeClients(present, firstOpen, before);
+        if (!up) {
+            return stay(state instanceof IngestDown ? state : new IngestDown(Absence.NEVER));
+        }
+        long due = Math.min(agedBelow(graceMillis), firstHeld);
+        if (due <= firstOpen) {
+            return stay(new NotDue());
+        }
+        long overdue = Math.clamp(agedBelow(boundMillis), firstOpen, due);
+        long ready = firstAwaitingRetries(overdue, due);
+        if (ready == overdue) {
+            state = new AwaitingRetries();
+        } else if (!(state instanceof Confirming asked) || asked.below() <= overdue) {
+            state = new Confirming(observer.probe(), ready, retryWaitMillis());
+        } else {
+            long confirmed = Math.min(Math.min(ready, asked.below()), confirmedBelow(present, asked.sequence()));
+            if (confirmed > overdue) {
+                return close(firstOpen, confirmed, asked.retryWaitMillis());
+            }
+        }
+        return overdue > firstOpen ? close(firstOpen, overdue, retryWaitMillis()) : Optional.empty();
+    }
+
+    /** Says why a window is open although its grace is over. */
+    public String reasonToWait() {
+        List<Integer> absent = delays.awaited(now).map(Absence::node).limit(20).toList();
+        return switch (state) {
+            case NotDue _, IngestDown _ -> "for the grace that passed while ingest was down";
+            case Confirming _ -> "for batches that are waiting in a node, or that one was too busy to read";
+            case AwaitingRetries _ ->
+                absent.isEmpty()
+                        ? "for clients to send the batches that an outage or push-back has delayed"
+                        : "for clients to retry what they sent to the silent nodes " + absent;
+        };
+    }
+
+    /** Tells whether ingest is up. */
+    private boolean observeIngest(Plan plan, BitSet present, long before) {
+        List<Report> members = observer.allCurrent(plan).orElse(List.of());
+        boolean up = present.get(node.id())
+                && !members.isEmpty()
+                && members.stream().allMatch(report -> report.input().accepting());
+        if (!up) {
+            delays.noteOutage(before, now);
+        } else if (state instanceof IngestDown(long unwatchedSince) && unwatchedSince < now) {
+            long acceptingMillis = members.stream()
+                    .mapToLong(report -> report.input().acceptingMillis())
+                    .reduce(now - unwatchedSince, Math::min);
+            delays.endOutageAt(now - acceptingMillis);
+        }
+        if (!members.stream().allMatch(report -> report.loop().ready())
+                || !plan.members().stream().allMatch(member -> present.get(member.node()))) {
+            blockedAt = now;
+        }
+        return up;
+    }
+
+    /** Brings the delays up to the present, by what the nodes see of their clients. */
+    private void observeClients(BitSet present, long firstOpen, long before) {
+        List<Report.Delayed> seen = present.stream()
+                .mapToObj(observer::live)
+                .flatMap(Optional::stream)
+                .map(report -> report.input().delayed())
+                .filter(delayed -> !delayed.isCalm())
+                .toList();
+        Queues queues = delays.queues();
+        chargeSetback(queues, seen, before);
+        boolean isFull = seen.stream().anyMatch(Report.Delayed::pushesBack);
+        queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis : gapMillis);
+        newlyQueued.clear();
+        // A node may send clients elsewhere for hours, so that holds a window only while an owed request can be among
+        // them.
+        long behindMillis = queues.setbackMillis() + delays.longOutageMillis(timeOf(firstOpen + 1));
+        long firstOwed = settings.windowOf(clusterTime - graceMillis - behindMillis - RETRY_MILLIS);
+        for (Report.Delayed delayed : seen) {
+            long retried = Math.min(delayed.refusedWindow(), Math.max(delayed.divertedWindow(), firstOwed));
+            if (retried != NONE) {
+                delays.noteSighting(Math.max(retried, firstOpen), now + 1);
+            }
+        }
+        delays.forget(firstOpen, timeOf(firstOpen + 1), now, node.lineup());
+    }
+
+    private void chargeSetback(Queues queues, List<Report.Delayed> seen, long before) {
+        long stoppedMillis = seen.stream().anyMatch(delayed -> delayed.holdsUp() || delayed.pushesBack())
+                ? now - before
+                : delays.stoppedMillis(before, now);
+        if (stoppedMillis > 0) {
+            queues.noteStopped(stoppedMillis, now, boundMillis);
+        } else if (delays.awaited(now).findAny().isPresent()
+                || seen.stream().anyMatch(delayed -> delayed.divertedWindow() != NONE)) {
+            queues.noteDiverted(now - before, now);
+        } else {
+            queues.noteCalm(now - before, now, gapMillis);
+        }
+    }
+
+    /** Searches by bisection, since a long outage leaves any number of windows due. */
+    private long firstAwaitingRetries(long from, long below) {
+        long low = from;
+        long high = below;
+        while (low < high) {
+            long window = low + (high - low) / 2;
+            long end = timeOf(window + 1);
+            if (delays.lastArrival(window, end, end + graceMillis) > now) {
+                high = window;
+            } else {
+                low = window + 1;
+            }
+        }
+        return low;
+    }
+
+    /** Waiting also for what arrives after the question would close no window for as long as any node is busy. */
+    private long confirmedBelow(BitSet present, long sequence) {
+        return present.stream()
+                .mapToLong(other -> observer.live(other)
+                        .filter(report -> report.echo() >= sequence)
+                        .map(report -> report.input().delayed().firstPendingBefore(sequence))
+                        .orElse(Long.MIN_VALUE))
+                .reduce(NONE, Math::min);
+    }
+
+    private Optional<Close> stay(State next) {
+        state = next;
+        blockedAt = now;
+        return Optional.empty();
+    }
+
+    private Optional<Close> close(long firstOpen, long below, long retryWaitMillis) {
+        if (below <= firstOpen || below > settings.windowOf(clusterTime - graceMillis)) {
+            throw new IllegalStateException("Window " + (below - 1) + " is closed already, or not due");
+        }
+        return Optional.of(new Close(below, clusterTime, retryWaitMillis));
+    }
+
+    private long retryWaitMillis() {
+        return state instanceof NotDue ? 0 : now - blockedAt;
+    }
+
+    /** Returns the first window that is younger than an age. */
+    private long agedBelow(long ageMillis) {
+        return settings.windowOf(clusterTime - (now - delays.upSince(now, ageMillis)));
+    }
+
+    /** Returns a window's start on the line of the delays. */
+    private long timeOf(long window) {
+        return now - (clusterTime - settings.startOf(window));
+    }
+}

@@ -1,0 +1,111 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.closing.Delays;
+import dev.windlass.engine.closing.Observer;
+import dev.windlass.engine.closing.WindowCloser;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the {@link WindowCloser} what the coordinator knows, and enters its decisions in the control record. */
+final class WallClosing implements Observer {
+    private final NodeContext node;
+    private final Roster roster;
+    private final Herald herald;
+    private final Coordinator.Succession succession;
+
+    /** Exists once there is a plan on the wall clock, and the time is known. */
+    private @Nullable WindowCloser closer;
+
+    WallClosing(NodeContext node, Roster roster, Herald herald, Coordinator.Succession succession) {
+        this.node = node;
+        this.roster = roster;
+        this.herald = herald;
+        this.succession = succession;
+    }
+
+    /** Returns the control record with every window closed that the wall clock allows. */
+    Control advance(Control control) {
+        Watermark watermark = control.watermark();
+        if (watermark.clock() == ClockMode.MANUAL || !roster.hearsMajorityOfVoters()) {
+            return control;
+        }
+        long firstHeld = control.holds().firstHeld();
+        if (control.plan().epoch() == 0) {
+            long below =
+                    Math.min(WindowCloser.firstOwedAtStart(node.settings(), clusterTime(), live(node.id())), firstHeld);
+            return below > watermark.firstOpen()
+                    ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, clusterTime()))
+                    : control;
+        }
+        return closer(control)
+                .advance(control.plan(), watermark.firstOpen(), firstHeld)
+                .map(close -> control.withWatermark(watermark.with(new Watermark.Closing(
+                        close.below(), Commit.BY_WALL_CLOCK, close.clusterTime(), close.retryWaitMillis()))))
+                .orElse(control);
+    }
+
+    void noteReport(int sender, Report report, Control control) {
+        if (closer != null) {
+            closer.noteReport(sender, report, control.watermark().firstOpen());
+        }
+    }
+
+    /** Returns the delays to store with a control record. */
+    Delays.@Nullable Saved save(Control control) {
+        return closer == null ? control.delays() : closer.save();
+    }
+
+    String reasonToWait() {
+        return closer == null ? "until the cluster has started" : closer.reasonToWait();
+    }
+
+    @Override
+    public long clusterTime() {
+        return herald.clusterTime();
+    }
+
+    @Override
+    public long round() {
+        return roster.round();
+    }
+
+    @Override
+    public long roundMillis() {
+        return herald.roundMillis();
+    }
+
+    @Override
+    public boolean isDown(int other) {
+        return roster.isDown(other);
+    }
+
+    @Override
+    public Optional<Report> live(int other) {
+        return roster.live(other);
+    }
+
+    @Override
+    public Optional<List<Report>> allCurrent(Plan plan) {
+        return roster.allCurrent(plan);
+    }
+
+    @Override
+    public long probe() {
+        return herald.probe();
+    }
+
+    private WindowCloser closer(Control control) {
+        if (closer == null) {
+            closer = new WindowCloser(node, this, succession.ports(), control.delays());
+            closer.notePredecessor(succession.predecessor(), succession.predecessorHeardAt());
+            roster.nodes().forEach(other -> live(other).ifPresent(report -> noteReport(other, report, control)));
+        }
+        return closer;
+    }
+}
