@@ -55,7 +55,8 @@ twice, and never fitted.
 With a pool for all threads, and buffers of 8 KiB on small nodes, the peak was 380.
 
 **That was still too much,** since half of the pages were empty. malloc had made about 200 arenas, and compiled code took 45 MiB. Two arenas and 32 MiB of
-code brought the peak to 348. The launcher now asks for four arenas, and the code cache follows `--memory`.
+code brought the peak to 348. The launcher now asks for four arenas, and the code cache follows `--memory`. With TLS the same load
+peaked at 398 MiB, so TLS now takes 40 MiB from the pages.
 
 **A stalled frame was first given 2 s,** and up to twice that by the way it was checked. By then the kernel had ended the connections that waited behind it.
 

@@ -37,6 +37,11 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     /** The libraries' and the engine's own objects, and what a voter keeps for a cluster of some dozen nodes. */
     private static final long FIXED_HEAP_BYTES = 24 * MIB;
 
+    /** TLS has classes, code and buffers of its own, in the heap and outside it. */
+    private static final long TLS_HEAP_BYTES = 16 * MIB;
+
+    private static final long TLS_OVERHEAD_BYTES = 40 * MIB;
+
     /** A thread that serves a call takes about 200 KiB outside the heap, for its stack and its socket's buffers. */
     private static final long TOTAL_PER_CALL_THREAD = 6 * MIB;
 
@@ -111,6 +116,17 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
         return pagesOf(totalBytes, heapBytes);
     }
 
+    /** Returns what TLS leaves of the pages, or throws an {@link IllegalArgumentException} if that is too little. */
+    public long pageBytesWithTls() {
+        if (pageBytes() < MIN_PAGE_BYTES + TLS_OVERHEAD_BYTES) {
+            long needed =
+                    Math.max(MIN_BYTES + TLS_OVERHEAD_BYTES, totalFor(heapBytes, MIN_PAGE_BYTES + TLS_OVERHEAD_BYTES));
+            throw new IllegalArgumentException(
+                    "With TLS a node needs --memory %s or more".formatted(Sizes.format(needed)));
+        }
+        return pageBytes() - TLS_OVERHEAD_BYTES;
+    }
+
     private static long pagesOf(long totalBytes, long heapBytes) {
         return totalBytes
                 - totalBytes / TOTAL_PER_OVERHEAD_BYTE
@@ -125,11 +141,11 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     }
 
     /** Opens the account of this JVM's heap. */
-    public MemoryAccount openAccount() {
+    public MemoryAccount openAccount(boolean usesTls) {
         long regionBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("G1HeapRegionSize")
                 .getValue());
-        return new MemoryAccount(accountedBytes(heapBytes), Math.max(1, regionBytes));
+        return new MemoryAccount(accountedBytes(heapBytes - (usesTls ? TLS_HEAP_BYTES : 0)), Math.max(1, regionBytes));
     }
 
     /** Returns the room for compiled code. Left alone, the JVM keeps code that it no longer runs until it has 240 MiB. */

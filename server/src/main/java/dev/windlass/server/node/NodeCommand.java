@@ -143,6 +143,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig plain = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
         Settings settings = CommandFailure.onBadInput(() -> options.forNewCluster(nodes.size()));
         MemoryBudget budget = CommandFailure.onBadInput(memory::forThisProcess);
+        long pageBytes = credentials == null ? budget.pageBytes() : CommandFailure.onBadInput(budget::pageBytesWithTls);
         requireSafeAddress(plain);
         Optional<NodeSecurity> security = credentials == null
                 ? Optional.empty()
@@ -154,19 +155,20 @@ public final class NodeCommand implements Callable<Integer> {
                 Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
                 System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
             }
-            start(config, settings, budget, security);
+            start(config, settings, budget, pageBytes, security);
             new CountDownLatch(1).await();
         }
         return 0;
     }
 
-    private void start(NodeConfig config, Settings settings, MemoryBudget budget, Optional<NodeSecurity> security)
+    private void start(
+            NodeConfig config, Settings settings, MemoryBudget budget, long pageBytes, Optional<NodeSecurity> security)
             throws IOException, InterruptedException {
         VirtualThreadSchedulerMXBean carriers = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
         carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
 
         JobPlan plan = settings.job().load();
-        MemoryAccount account = budget.openAccount();
+        MemoryAccount account = budget.openAccount(security.isPresent());
         Backend backend = new Backend(config, settings.forEngine(), settings.job(), plan);
         backend.metrics().watch(account);
         serveHttp(config, backend, new Capacity(account, budget.callThreads()), security);
@@ -174,10 +176,10 @@ public final class NodeCommand implements Callable<Integer> {
                 .info(
                         "Of its {} of memory, {} are for state and {} for the heap",
                         Sizes.format(budget.totalBytes()),
-                        Sizes.format(budget.pageBytes()),
+                        Sizes.format(pageBytes),
                         Sizes.format(budget.heapBytes()));
-        ClusterPlatform cluster = ClusterPlatform.start(
-                config, budget.pageBytes(), account, metadata -> agree(config, settings, metadata));
+        ClusterPlatform cluster =
+                ClusterPlatform.start(config, pageBytes, account, metadata -> agree(config, settings, metadata));
         Platform platform = cluster.platform();
         EngineSettings engineSettings =
                 agree(config, settings, platform.metadata()).forEngine();

@@ -50,6 +50,15 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void tlsIsTakenFromThePagesAndRaisesTheMinimum() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(PLAIN.budget(384 * MIB, 0)::pageBytesWithTls)
+                .withMessageContaining("--memory 424m or more");
+        MemoryBudget least = new MemoryBudget(424 * MIB, MemoryBudget.usualHeap(424 * MIB) + 2 * MIB);
+        assertThat(least.pageBytesWithTls()).isEqualTo(least.pageBytes() - 40 * MIB);
+    }
+
+    @Test
     void aHeapThatWasSizedToHoldTheStateIsRefusedWithTheStepToTake() {
         JvmSizing old = new JvmSizing(List.of("-Xms20g", "-Xmx20g", "-XX:+AlwaysPreTouch"));
 
