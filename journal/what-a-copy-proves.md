@@ -16,6 +16,8 @@ The sizes at which the engine splits something are now one enum, and random runs
 for it: a filter of keys was read four entries at a time, which is right only while a piece is one entry. 3,000 seeds then gave no wrong answer. One missed
 its limit on progress, reading input in pages of 64 bytes from an owner that was 500 times slower and was kept because no window waited for it.
 
+Tails have [since gone](smaller-and-rarer-images.md). A copy now takes records only from a read that starts at its own end, so it needs no chain.
+
 ## Whose copy it is
 
 A copy named its last record's position and checksum. After a restore from a backup, every partition's journal is the same empty record at the same position.

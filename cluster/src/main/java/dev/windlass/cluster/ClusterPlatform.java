@@ -56,7 +56,7 @@ public final class ClusterPlatform implements AutoCloseable {
                     PagePool.DEFAULT_PAGE_BYTES,
                     pageBytes,
                     new OverflowAllocator(HugePages.orPlain(), pageBytes, scratch.mappedMemory()));
-            touchAhead(pages, LocalDisk.imageBytesUnder(copies) / 2);
+            touchAhead(pages, LocalDisk.imageBytesUnder(copies));
 
             ZooKeeperMetadata metadata = own(new ZooKeeperMetadata(config));
             this.register = new NodeRegister(known, metadata.client());
@@ -116,7 +116,7 @@ public final class ClusterPlatform implements AutoCloseable {
         }
     }
 
-    /** Uses the seconds in which a node waits for the voters. It will probably load half of its images, and follow the rest. */
+    /** Uses the seconds in which a node waits for the voters. It will probably load half of its images, which then take twice their size. */
     private static void touchAhead(PagePool pages, long bytes) {
         Thread.ofPlatform().name("touch-pages").daemon().start(() -> {
             while (pages.reservedBytes() < Math.min(bytes, pages.capacityBytes())) {

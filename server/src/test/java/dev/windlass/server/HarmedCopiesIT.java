@@ -46,9 +46,10 @@ class HarmedCopiesIT {
         RunningCluster stopped;
         try (RunningCluster cluster =
                 RunningCluster.create(directory, NODES, "--clock", "manual", "--partitions", "3")) {
-            publishWindow(cluster);
-            publishWindow(cluster);
-            RunningCluster.await("a tail and spilled pages", () -> has(directory, "tail.") && has(directory, "part-"));
+            for (int window = 0; window < 4; window++) {
+                publishWindow(cluster);
+            }
+            RunningCluster.await("images and spilled pages", () -> has(directory, "image") && has(directory, "part-"));
             stopped = cluster;
         }
         Map<Path, byte[]> earlier = new HashMap<>();
@@ -67,7 +68,7 @@ class HarmedCopiesIT {
                             .as("window %d is exact with %s files", window, harm)
                             .isTrue();
                 }
-                RunningCluster.await("new tails", () -> has(directory, "tail."));
+                RunningCluster.await("new images", () -> has(directory, "image"));
             }
         }
     }

@@ -156,7 +156,7 @@ final class Placement {
                 .max()
                 .orElse(0);
         return other -> roster.live(other)
-                .filter(report -> CacheRoom.takesStandby(report.usage().disk(), 2 * bytes))
+                .filter(report -> CacheRoom.NEEDED.takes(report.usage().disk(), 2 * bytes))
                 .isPresent();
     }
 

@@ -2,22 +2,27 @@ package dev.windlass.engine.page;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.wire.Checksummed;
 import dev.windlass.engine.wire.StoredFormat;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * A file of pages, which are read back as they are. It holds <em>sections</em>, each the pages of one array, then an index
- * with a checksum for every page, and last the index's length.
+ * A file of <em>pieces</em>, each a packed batch of rows, which are read back in the same order. After them comes an index with the
+ * length and the checksum of each, and last the index's length.
  */
 public final class ImageFile {
-    /** The version also stands for the layout of everything in pages. A file of any other is ignored. */
+    /** The version also stands for the layout of spilled pages. A file of any other is ignored. */
     private static final StoredFormat<Index> INDEX = new StoredFormat<>("image", Index.class, "ImageIndex", 11);
 
     /** Enough for the checksums of 500 GB, or for a day of windows that last a second. */
@@ -25,38 +30,41 @@ public final class ImageFile {
 
     private ImageFile() {}
 
-    private record Index(int pageBytes, String byteOrder, long[] sectionBytes, int[] checksums, byte[] description) {}
+    private record Index(int pageBytes, String byteOrder, byte[] description, int[] pieceBytes, int[] pieceChecksums) {}
 
-    /** Copies one page of a section. */
-    @FunctionalInterface
-    public interface PageSource {
-        /** Fills {@code target}, which for a section's last page may be shorter than a page. */
-        void copy(long offset, MemorySegment target);
-    }
-
-    /** An image whose pages have been named, and are copied only as they are written. */
+    /** An image whose pieces have been named, and are made only as they are written. */
     public static final class Draft {
-        private final PagePool pool;
+        private final int pageBytes;
         private final Object guard;
         private final Runnable requireValid;
-        private final List<Section> sections = new ArrayList<>();
+        private final List<Supplier<Rows>> pieces = new ArrayList<>();
         private final List<String> filesToSync = new ArrayList<>();
+        private final List<Integer> lengths = new ArrayList<>();
         private final List<Integer> checksums = new ArrayList<>();
-        private int section;
-        private long sectionOffset;
         private long position;
 
-        private record Section(long bytes, PageSource source) {}
-
-        /** Each page is copied while holding the monitor of {@code guard}, and after {@code requireValid} has passed. */
+        /** Each piece is made while holding the monitor of {@code guard}, and after {@code requireValid} has passed. */
         public Draft(PagePool pool, Object guard, Runnable requireValid) {
-            this.pool = pool;
+            this.pageBytes = pool.pageBytes();
             this.guard = guard;
             this.requireValid = requireValid;
         }
 
-        public void addSection(long bytes, PageSource source) {
-            sections.add(new Section(bytes, source));
+        /** Returns how many rows make a good piece: few enough for the processor's cache, and for a step to wait for. */
+        public int pieceRows() {
+            return pageBytes / Long.BYTES;
+        }
+
+        public void add(Supplier<Rows> piece) {
+            pieces.add(piece);
+        }
+
+        /** Adds the pieces for that many rows. {@code read} is given the start and the end of each. */
+        public void addRows(int rows, BiFunction<Integer, Integer, Rows> read) {
+            for (int start = 0; start < rows; start += pieceRows()) {
+                int from = start;
+                add(() -> read.apply(from, Math.min(rows, from + pieceRows())));
+            }
         }
 
         /** Names files that the image refers to. */
@@ -66,18 +74,13 @@ public final class ImageFile {
 
         /** Writes about that many further bytes, and tells whether any are left. */
         public boolean writeSome(Folder.File file, long bytes) {
-            MemorySegment buffer = pool.take();
-            try {
-                for (long limit = position + bytes; position < limit && section < sections.size(); ) {
-                    writePage(file, buffer);
-                }
-                return section < sections.size();
-            } finally {
-                pool.give(buffer);
+            for (long limit = position + bytes; position < limit && lengths.size() < pieces.size(); ) {
+                writePiece(file);
             }
+            return lengths.size() < pieces.size();
         }
 
-        /** Ends the file, once all pages are written, and syncs it. {@code description} is the caller's own. */
+        /** Ends the file, once all pieces are written, and syncs it. {@code description} is the caller's own. */
         public void finish(Folder folder, Folder.File file, byte[] description) {
             for (String name : filesToSync) {
                 try (Folder.File referred = folder.open(name)) {
@@ -85,11 +88,7 @@ public final class ImageFile {
                 }
             }
             byte[] index = Checksummed.of(INDEX.encode(new Index(
-                    pool.pageBytes(),
-                    ByteOrder.nativeOrder().toString(),
-                    sections.stream().mapToLong(Section::bytes).toArray(),
-                    checksums.stream().mapToInt(Integer::intValue).toArray(),
-                    description)));
+                    pageBytes, ByteOrder.nativeOrder().toString(), description, toArray(lengths), toArray(checksums))));
             MemorySegment length = MemorySegment.ofArray(new byte[Integer.BYTES]);
             length.set(JAVA_INT_UNALIGNED, 0, index.length);
             file.write(position, MemorySegment.ofArray(index));
@@ -97,32 +96,33 @@ public final class ImageFile {
             file.sync();
         }
 
-        private void writePage(Folder.File file, MemorySegment buffer) {
-            Section current = sections.get(section);
-            if (sectionOffset >= current.bytes()) {
-                section++;
-                sectionOffset = 0;
-                return;
-            }
-            MemorySegment page = buffer.asSlice(0, Math.min(buffer.byteSize(), current.bytes() - sectionOffset));
+        private void writePiece(Folder.File file) {
+            Rows rows;
             synchronized (guard) {
                 requireValid.run();
-                current.source().copy(sectionOffset, page);
+                rows = pieces.get(lengths.size()).get();
             }
-            checksums.add(Checksums.of(page));
-            file.write(position, page);
-            position += page.byteSize();
-            sectionOffset += page.byteSize();
+            ByteBuffer packed =
+                    ByteBuffer.allocate(Math.toIntExact(rows.maxPackedBytes())).order(ByteOrder.nativeOrder());
+            rows.writePackedTo(packed);
+            int length = packed.position();
+            file.write(position, MemorySegment.ofArray(packed.array()).asSlice(0, length));
+            lengths.add(length);
+            checksums.add(Checksums.of(packed.array(), 0, length));
+            position += length;
+        }
+
+        private static int[] toArray(List<Integer> numbers) {
+            return numbers.stream().mapToInt(Integer::intValue).toArray();
         }
     }
 
-    /** Reads an image's sections, in the order in which they were added. */
+    /** Reads an image's pieces, in the order in which they were added. */
     public static final class Reader {
         private final Folder.File file;
         private final Index index;
-        private int section;
-        private int page;
-        private long leftInSection;
+        private byte[] buffer = {};
+        private int piece;
         private long position;
 
         private Reader(Folder.File file, Index index) {
@@ -145,27 +145,33 @@ public final class ImageFile {
             return index.description();
         }
 
-        /** Moves on to the next section, and returns its length. */
-        long nextSection() {
-            leftInSection = index.sectionBytes()[section++];
-            return leftInSection;
-        }
-
         /**
-         * Fills a page, with zeros after the section's end.
+         * Returns the next piece.
          *
          * @throws DamagedCopy if the file does not hold what was written
          * @throws UncheckedIOException if it cannot be read
          */
-        void readPage(MemorySegment target) {
-            MemorySegment stored = target.asSlice(0, Math.min(target.byteSize(), leftInSection));
-            file.read(position, stored);
-            if (Checksums.of(stored) != index.checksums()[page++]) {
-                throw new DamagedCopy("A page of the local image has the wrong checksum");
+        public Rows next() {
+            if (piece == index.pieceBytes().length) {
+                throw new DamagedCopy("The local image has too few pieces");
             }
-            target.asSlice(stored.byteSize()).fill((byte) 0);
-            position += stored.byteSize();
-            leftInSection -= stored.byteSize();
+            int length = index.pieceBytes()[piece];
+            if (buffer.length < length) {
+                buffer = new byte[length + length / 4];
+            }
+            file.read(position, MemorySegment.ofArray(buffer).asSlice(0, length));
+            if (Checksums.of(buffer, 0, length) != index.pieceChecksums()[piece++]) {
+                throw new DamagedCopy("A piece of the local image has the wrong checksum");
+            }
+            position += length;
+            return Rows.readFrom(ByteBuffer.wrap(buffer).order(ByteOrder.nativeOrder()));
+        }
+
+        /** Hands over the pieces that {@link Draft#addRows} has added for that many rows. */
+        public void nextRows(int rows, Consumer<Rows> handler) {
+            for (int start = 0; start < rows; start += index.pageBytes() / Long.BYTES) {
+                handler.accept(next());
+            }
         }
 
         private static Optional<byte[]> indexOf(Folder.File file) {

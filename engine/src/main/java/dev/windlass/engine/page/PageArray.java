@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import dev.windlass.api.Rows;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -33,7 +34,11 @@ public final class PageArray implements AutoCloseable {
     /** Makes the array at least this long. */
     public void reserve(long bytes) {
         while (capacityBytes() < bytes) {
-            addPage().fill((byte) 0);
+            if (pageCount == pages.length) {
+                pages = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));
+            }
+            pages[pageCount] = pool.take().fill((byte) 0);
+            pageCount++;
         }
     }
 
@@ -45,6 +50,30 @@ public final class PageArray implements AutoCloseable {
     public void setLong(long index, long value) {
         long offset = index * Long.BYTES;
         pageAt(offset).set(JAVA_LONG_UNALIGNED, offset & offsetMask, value);
+    }
+
+    /** Sets the elements from an index on to all fields of some rows, which saves finding the page for each. */
+    public void setLongs(long index, Rows source) {
+        int width = source.width();
+        long offset = index * Long.BYTES;
+        for (int row = 0; row < source.size(); ) {
+            MemorySegment page = pageAt(offset);
+            long start = offset & offsetMask;
+            int fitting = (int) Math.min(source.size() - row, (page.byteSize() - start) / Long.BYTES / width);
+            for (int field = 0; field < width; field++) {
+                for (int done = 0; done < fitting; done++) {
+                    page.set(
+                            JAVA_LONG_UNALIGNED,
+                            start + ((long) done * width + field) * Long.BYTES,
+                            source.get(row + done, field));
+                }
+                if (fitting == 0) {
+                    setLong(offset / Long.BYTES + field, source.get(row, field));
+                }
+            }
+            row += Math.max(1, fitting);
+            offset += (long) Math.max(1, fitting) * width * Long.BYTES;
+        }
     }
 
     public int getInt(long index) {
@@ -79,18 +108,6 @@ public final class PageArray implements AutoCloseable {
         }
     }
 
-    /** Copies the start of the page at an offset, as much as {@code target} holds. */
-    public void copyPage(long offset, MemorySegment target) {
-        MemorySegment.copy(pageAt(offset), 0, target, 0, target.byteSize());
-    }
-
-    /** Fills this empty array with the next section of an image. */
-    public void load(ImageFile.Reader image) {
-        for (long left = image.nextSection(); left > 0; left -= pool.pageBytes()) {
-            image.readPage(addPage());
-        }
-    }
-
     /** Gives all pages back, which leaves the array empty. */
     @Override
     public void close() {
@@ -100,14 +117,6 @@ public final class PageArray implements AutoCloseable {
         for (int page = freed.length - 1; page >= 0; page--) {
             pool.give(freed[page]);
         }
-    }
-
-    private MemorySegment addPage() {
-        if (pageCount == pages.length) {
-            pages = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));
-        }
-        pages[pageCount] = pool.take();
-        return pages[pageCount++];
     }
 
     private MemorySegment pageAt(long offset) {

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * Numbered pages in a series of files, so that the oldest can be deleted. One thread at a time uses it.
  *
  * <p>A page is stored as <em>blocks</em>, each followed by a checksum of its own, so that a few bytes can be read and checked
- * without the rest. That checksum also covers the block's number and the checksum of the whole page, which only the caller
+ * without the rest. That checksum also covers the block's number and a checksum of all the page's checksums, which only the caller
  * keeps. A sound block from another place, another copy or an earlier write of the page is therefore refused too.
  *
  * <p>Files are never mapped, because the bytes behind a mapping can change after they have been checked.
@@ -55,12 +55,17 @@ final class PageFiles implements AutoCloseable {
 
     /** Stores a page, and returns the checksum that is needed to read it. */
     int write(long page, MemorySegment contents) {
-        int pageChecksum = Checksums.of(contents);
         ByteBuffer stored = ByteBuffer.allocate(blocksPerPage * storedBlockBytes);
+        ByteBuffer blockChecksums = ByteBuffer.allocate(blocksPerPage * Integer.BYTES);
         for (int block = 0; block < blocksPerPage; block++) {
             int start = block * storedBlockBytes;
             MemorySegment.copy(contents, JAVA_BYTE, (long) block * blockBytes, stored.array(), start, blockBytes);
-            stored.putInt(start + blockBytes, checksumOf(stored.array(), start, pageChecksum, block));
+            blockChecksums.putInt(Checksums.of(stored.array(), start, blockBytes));
+        }
+        int pageChecksum = Checksums.of(blockChecksums.array(), 0, blockChecksums.capacity());
+        for (int block = 0; block < blocksPerPage; block++) {
+            int checksum = tied(blockChecksums.getInt(block * Integer.BYTES), pageChecksum, block);
+            stored.putInt(block * storedBlockBytes + blockBytes, checksum);
         }
         fileOf(page).write(positionOf(page, 0), MemorySegment.ofArray(stored.array()));
         return pageChecksum;
@@ -80,7 +85,8 @@ final class PageFiles implements AutoCloseable {
         fileOf(page).read(positionOf(page, firstBlock), MemorySegment.ofArray(stored.array()));
         for (int block = firstBlock; block < endBlock; block++) {
             int start = (block - firstBlock) * storedBlockBytes;
-            if (stored.getInt(start + blockBytes) != checksumOf(stored.array(), start, pageChecksum, block)) {
+            if (stored.getInt(start + blockBytes)
+                    != tied(Checksums.of(stored.array(), start, blockBytes), pageChecksum, block)) {
                 throw new DamagedCopy("A block of " + nameOf(page / pagesPerFile) + " has the wrong checksum");
             }
             int from = Math.max(offset, block * blockBytes);
@@ -116,8 +122,8 @@ final class PageFiles implements AutoCloseable {
         open.clear();
     }
 
-    private int checksumOf(byte[] stored, int start, int pageChecksum, int block) {
-        return Checksums.of(stored, start, blockBytes) + pageChecksum + block;
+    private static int tied(int blockChecksum, int pageChecksum, int block) {
+        return blockChecksum + pageChecksum + block;
     }
 
     private Folder.File fileOf(long page) {

@@ -3,6 +3,7 @@ package dev.windlass.engine.page;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Folder;
 import java.io.UncheckedIOException;
@@ -171,7 +172,12 @@ public final class PageLog implements AutoCloseable {
             spillBefore(upTo);
         }
         image.syncFirst(files.openNames());
-        image.addSection(offsetInPage(upTo), (_, target) -> copy(last << pageShift, target));
+        image.add(() -> {
+            Rows lastPage = new Rows(1);
+            lastPage.add();
+            lastPage.appendBytes(getBytes(last << pageShift, offsetInPage(upTo)), 0, offsetInPage(upTo));
+            return lastPage;
+        });
         return new Outline(
                 upTo,
                 pages.subList(0, (int) (last - firstPage)).stream()
@@ -181,16 +187,14 @@ public final class PageLog implements AutoCloseable {
 
     /** Makes this empty log what {@link #save} described. */
     public void load(Outline outline, ImageFile.Reader image) {
-        end = outline.end();
-        firstInMemory = end >>> pageShift;
+        firstInMemory = outline.end() >>> pageShift;
+        end = firstInMemory << pageShift;
         firstPage = firstInMemory - outline.checksums().length;
         for (int checksum : outline.checksums()) {
             pages.add(new Page());
             pages.getLast().checksum = checksum;
         }
-        if (image.nextSection() > 0) {
-            image.readPage(pageToWrite(end));
-        }
+        append(image.next().bytes(), offsetInPage(outline.end()));
     }
 
     /** Frees the memory, and leaves the files on the disk. */

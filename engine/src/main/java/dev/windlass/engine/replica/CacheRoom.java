@@ -3,29 +3,31 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.platform.Disk;
 
 /**
- * When local copies may take room on the disk. They only save time, so they go well before the ledgers need it: first the
- * standbys, and then the owners' images. The limits are shares of what the ledgers have and could have.
+ * When local copies may take room on the disk. They only save time, so they go well before the ledgers need it. The limits are shares
+ * of what the ledgers have and could have.
  */
-public record CacheRoom(Disk disk) {
-    private static final double FREE_TO_WRITE = 0.15;
-    private static final double FREE_TO_KEEP_STANDBYS = 0.1;
-    private static final double FREE_TO_KEEP_IMAGES = 0.07;
+public enum CacheRoom {
+    /** An owner's image beside its standby's, or a copy that nobody follows. It only shortens a node's return. */
+    SPARE(0.3, 0.2),
 
-    /** Tells whether a disk has room for a further standby of that size. */
-    public static boolean takesStandby(Disk.Space space, long bytes) {
-        return leaves(space, FREE_TO_WRITE, bytes);
+    /** A copy that a failover, or a start of all nodes, would wait for. */
+    NEEDED(0.12, 0.07);
+
+    private final double freeToWrite;
+    private final double freeToKeep;
+
+    CacheRoom(double freeToWrite, double freeToKeep) {
+        this.freeToWrite = freeToWrite;
+        this.freeToKeep = freeToKeep;
     }
 
-    boolean takes(long bytes) {
-        return takesStandby(disk.space(), bytes);
+    /** Tells whether a disk has room for that many further bytes of such copies. */
+    public boolean takes(Disk.Space space, long bytes) {
+        return leaves(space, freeToWrite, bytes);
     }
 
-    boolean keepsStandbys() {
-        return leaves(disk.space(), FREE_TO_KEEP_STANDBYS, 0);
-    }
-
-    boolean keepsImages() {
-        return leaves(disk.space(), FREE_TO_KEEP_IMAGES, 0);
+    boolean keeps(Disk.Space space) {
+        return leaves(space, freeToKeep, 0);
     }
 
     private static boolean leaves(Disk.Space space, double share, long bytes) {

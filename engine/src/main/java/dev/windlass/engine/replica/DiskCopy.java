@@ -9,14 +9,11 @@ import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.state.StateImage;
 import dev.windlass.engine.wire.StoredFormat;
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
- * A partition's state on this node's disk: an image of a published window, and a {@link Tail} of later records. Without an
- * image, the tail starts from nothing.
+ * A partition's state on this node's disk: an image of a published window, and the spilled pages that it refers to. The journal has
+ * all that came later.
  *
  * <p>Methods that use the disk are for compute threads, one at a time. They may throw {@link UncheckedIOException}, and
  * those that read {@link DamagedCopy}.
@@ -24,79 +21,62 @@ import java.util.function.Consumer;
 final class DiskCopy {
     private static final StoredFormat<Description> DESCRIPTION =
             new StoredFormat<>("image", Description.class, "ImageDescription", 11);
+
     private static final String DRAFT = "image.draft";
 
     /** An empty file, which is there while this node is the partition's standby. */
     private static final String STANDBY_MARK = "standby";
 
-    /** The tail that makes a new image worth writing, as a share of the last. Replaying it takes a few times as long as reading that. */
-    private static final int IMAGE_BYTES_PER_TAIL_BYTE = 8;
-
-    /** The share of its rows that a table may gain in a tail, where a row takes a little less than in an image. */
-    static final double GROWTH_IN_A_TAIL = 1.25 / IMAGE_BYTES_PER_TAIL_BYTE;
-
     private final Folder folder;
     private final Identity identity;
     private final PagePool pool;
-    private final long minTailBytes;
-    private final Tail tail;
-    private volatile long imageBytes;
+    private volatile Image image = Image.NONE;
     private volatile boolean markedAsStandby;
 
-    /** Whether an earlier process had marked the copy as a standby, and about how much memory its image would take. */
-    record Glance(boolean wasStandby, long memoryBytes) {}
+    /**
+     * What is known of an image without its rows.
+     *
+     * @param journalBytes how many of the journal's it covers
+     * @param memoryBytes about what it takes when it is loaded
+     */
+    record Image(Anchor end, long journalBytes, long fileBytes, long memoryBytes) {
+        static final Image NONE = new Image(Anchor.EMPTY, 0, 0, 0);
 
-    private record Description(Identity identity, StateImage.Outline state, MemoryCopy.Standing journal) {}
+        boolean exists() {
+            return fileBytes > 0;
+        }
+    }
 
-    DiskCopy(Folder folder, Identity identity, PagePool pool, long minTailBytes) {
+    private record Description(
+            Identity identity, StateImage.Outline state, MemoryCopy.Standing journal, long memoryBytes) {
+        Image inFileOf(long bytes) {
+            return new Image(journal.anchor(), journal.journalBytes(), bytes, memoryBytes);
+        }
+    }
+
+    DiskCopy(Folder folder, Identity identity, PagePool pool) {
         this.identity = identity;
         this.folder = folder;
         this.pool = pool;
-        this.minTailBytes = minTailBytes;
-        this.tail = new Tail(folder, identity, minTailBytes);
     }
 
-    Anchor end() {
-        return tail.end();
-    }
-
-    long tailBytes() {
-        return tail.bytes();
-    }
-
-    /** Returns how many bytes of records are enough for a new image. */
-    long tailLimit() {
-        return Math.max(minTailBytes, imageBytes / IMAGE_BYTES_PER_TAIL_BYTE);
-    }
-
-    boolean hasImage() {
-        return imageBytes > 0;
-    }
-
-    /** Returns the size of the image and the tail, which is also about how much memory the copy would take. */
-    long bytes() {
-        return imageBytes + tail.bytes();
+    /** Returns the image that was last read or written. It does not use the disk. */
+    Image image() {
+        return image;
     }
 
     /** Finds out what is on the disk. */
     void survey() {
-        read((_, _) -> {}, _ -> {});
+        read((_, _) -> {});
     }
 
-    /** Fills an empty copy with all that is on the disk. */
-    void loadInto(MemoryCopy copy, Consumer<ChainedRecord> replay) {
-        read(
-                (description, pages) -> {
-                    copy.state().load(description.state(), pages);
-                    copy.startFromImage(
-                            description.state().window(), description.state().floor(), description.journal());
-                },
-                replay);
-    }
-
-    /** Adds a record if it is the one that follows {@link #end}. */
-    void append(ChainedRecord record) {
-        tail.append(record);
+    /** Fills an empty copy with the image, if there is one. */
+    void loadInto(MemoryCopy copy) {
+        read((description, pieces) -> {
+            copy.state().load(description.state(), pieces);
+            copy.startFromImage(
+                    description.state().window(), description.state().floor(), description.journal());
+        });
     }
 
     /** Tells whether this process has set the mark. It does not use the disk. */
@@ -104,15 +84,8 @@ final class DiskCopy {
         return markedAsStandby;
     }
 
-    /** Returns nothing unless there is an image. */
-    Optional<Glance> glance() {
-        List<String> names = folder.names();
-        if (!names.contains(IMAGE)) {
-            return Optional.empty();
-        }
-        try (Folder.File file = folder.open(IMAGE)) {
-            return Optional.of(new Glance(names.contains(STANDBY_MARK), file.size()));
-        }
+    boolean hasStandbyMark() {
+        return folder.names().contains(STANDBY_MARK);
     }
 
     void markAsStandby(boolean standby) {
@@ -129,12 +102,12 @@ final class DiskCopy {
         return folder.open(DRAFT);
     }
 
-    /** Makes a draft, whose pages have all been written, the image. */
-    void finishDraft(Folder.File draft, StateImage image, MemoryCopy.Standing standing) {
-        image.pages().finish(folder, draft, DESCRIPTION.encode(new Description(identity, image.outline(), standing)));
+    /** Makes a draft, whose pieces have all been written, the image. */
+    void finishDraft(Folder.File draft, StateImage state, MemoryCopy.Standing standing, long memoryBytes) {
+        Description description = new Description(identity, state.outline(), standing, memoryBytes);
+        state.pieces().finish(folder, draft, DESCRIPTION.encode(description));
         folder.rename(DRAFT, IMAGE);
-        imageBytes = draft.size();
-        tail.restartAt(standing.anchor());
+        image = description.inFileOf(draft.size());
     }
 
     void deleteDraft() {
@@ -142,12 +115,11 @@ final class DiskCopy {
     }
 
     /**
-     * Deletes the image and the tail, and leaves the spilled pages, which a copy in memory may be using. This copy is empty
+     * Deletes the image, and leaves the spilled pages, which a copy in memory may be using. This copy is empty
      * afterwards even if the disk refuses. What is left there is checked like any other file, if it is ever read again.
      */
     void deleteImage() {
-        imageBytes = 0;
-        tail.delete();
+        image = Image.NONE;
         folder.delete(IMAGE);
     }
 
@@ -158,21 +130,18 @@ final class DiskCopy {
         folder.names().forEach(folder::delete);
     }
 
-    private void read(BiConsumer<Description, ImageFile.Reader> imageHandler, Consumer<ChainedRecord> recordHandler) {
-        Anchor start = Anchor.EMPTY;
-        imageBytes = 0;
+    private void read(BiConsumer<Description, ImageFile.Reader> handler) {
+        image = Image.NONE;
         if (folder.names().contains(IMAGE)) {
             try (Folder.File file = folder.open(IMAGE)) {
-                ImageFile.Reader pages = ImageFile.Reader.open(file, pool)
+                ImageFile.Reader pieces = ImageFile.Reader.open(file, pool)
                         .filter(reader -> DESCRIPTION.isCurrent(reader.description()))
                         .orElseThrow(() -> new DamagedCopy("Its image is cut short, damaged or of another format"));
-                Description description = DESCRIPTION.decode(pages.description());
+                Description description = DESCRIPTION.decode(pieces.description());
                 identity.require(description.identity());
-                imageHandler.accept(description, pages);
-                start = description.journal().anchor();
-                imageBytes = file.size();
+                handler.accept(description, pieces);
+                image = description.inFileOf(file.size());
             }
         }
-        tail.read(start, recordHandler);
     }
 }

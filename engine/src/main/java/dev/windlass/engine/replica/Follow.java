@@ -11,8 +11,13 @@ import dev.windlass.engine.wire.Request;
  * from the ledgers.
  */
 public record Follow(int partition, int follower) implements Request<Follow.End> {
-    /** {@code committed} is of the moment at which the journal had this outline. */
-    public record End(JournalView.Outline journal, Committed committed, Footprint footprint, Moment moment) {
+    /**
+     * {@code committed} is of the moment at which the journal had this outline.
+     *
+     * @param settledBytes about how many the journal has ever had for published windows
+     */
+    public record End(
+            JournalView.Outline journal, Committed committed, Footprint footprint, long settledBytes, Moment moment) {
         /** Tells whether the journal held all that has been committed since, so that a standby needs the owner no further. */
         boolean covers(Progress progress) {
             return moment.rolledBack()

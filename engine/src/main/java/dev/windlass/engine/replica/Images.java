@@ -2,20 +2,44 @@ package dev.windlass.engine.replica;
 
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.StateImage;
 import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
 
-/** Decides when one replica's image is written or given up, and writes it. */
+/**
+ * Decides when one replica's image is written or given up, and writes it.
+ *
+ * <p>An image falls behind its journal, and a restore replays the difference. Rewriting it when that has reached a share of its size
+ * costs the inverse of that share in bytes written for each byte of the journal. So only an image that a failover would wait for
+ * is kept close.
+ */
 final class Images {
+    /** How far behind an image may fall, as a share of its size. */
+    private static final double CLOSE = 0.25;
+
+    private static final double WHILE_GROWING_FAST = 1;
+    private static final double SPARE = 2;
+
+    /** Replaying a megabyte is quicker than syncing an image, however small that is. */
+    private static final int LEAST_BEHIND_PER_SEGMENT = 16;
+
+    /** The journal grows fast, as in a bulk load, if a close image would be outdated sooner than this. */
+    private static final long WORTHWHILE_LIFE_MILLIS = 120_000;
+
     private final Fibers fibers;
     private final int sliceBytes;
+    private final long leastBehindBytes;
     private final DiskCopy disk;
     private final ReplicaSpace space;
+    private final Timeout sinceGrowth;
+    private long lastSettledBytes;
+
+    /** For how long after its last growth the journal counts as growing fast. */
+    private long fastMillis;
 
     /** A second image of the same window would be no better than the first. */
     private long lastTried = CarriedState.NO_WINDOW;
@@ -23,24 +47,32 @@ final class Images {
     Images(NodeContext node, DiskCopy disk, ReplicaSpace space) {
         this.fibers = node.fibers();
         this.sliceBytes = node.tuning().limit(Limit.IMAGE_SLICE_BYTES);
+        this.leastBehindBytes = node.tuning().segmentBytes() / LEAST_BEHIND_PER_SEGMENT;
         this.disk = disk;
         this.space = space;
+        this.sinceGrowth = new Timeout(fibers::now);
     }
 
-    /** Tells whether a new image would save a restore enough. Without a copy in memory, this is a guess. */
-    boolean isDue(@Nullable MemoryCopy copy, JournalView journal, long published) {
-        boolean longTail = (copy == null ? disk.tailBytes() : copy.settledBytes()) > disk.tailLimit();
-        return published > lastTried && (longTail || !disk.end().isIn(journal)) && space.hasRoomOnDisk();
+    /** Tells whether a new image would save a restore enough, given how many of the journal's bytes it would cover. */
+    boolean isDue(JournalView journal, long published, long settledBytes) {
+        measureGrowth(settledBytes);
+        double share = space.isSpare() ? SPARE : sinceGrowth.isWithin(fastMillis) ? WHILE_GROWING_FAST : CLOSE;
+        return published > lastTried && !isWithin(allowedBytes(share), journal, settledBytes) && space.hasRoomOnDisk();
     }
 
-    /** Replaces the disk copy with an image of the last window that the copy knows to be published. */
+    /** Tells whether a restore would have not much more to replay than it should. A short journal needs no image, only room for one. */
+    boolean isNear(JournalView journal, long settledBytes) {
+        return (disk.image().exists() || space.hasRoomOnDisk())
+                && isWithin(2 * allowedBytes(WHILE_GROWING_FAST), journal, settledBytes);
+    }
+
+    /** Replaces the image with one of the last window that the copy knows to be published. */
     void write(MemoryCopy copy) {
         MemoryCopy.Standing standing = copy.standing();
         if (standing.anchor() instanceof Anchor.Start) {
             lastTried = copy.published();
             return;
         }
-        long coveredBytes = copy.settledBytes();
         Folder.File[] draft = new Folder.File[1];
         try {
             StateImage image = fibers.compute(() -> {
@@ -48,10 +80,12 @@ final class Images {
                 return copy.state().image(copy.published());
             });
             for (boolean more = true; more; ) {
-                more = fibers.compute(() -> image.pages().writeSome(draft[0], sliceBytes));
+                more = fibers.compute(() -> image.pieces().writeSome(draft[0], sliceBytes));
             }
-            fibers.compute(1, () -> disk.finishDraft(draft[0], image, standing));
-            copy.noteImage(coveredBytes);
+            fibers.compute(
+                    1,
+                    () -> disk.finishDraft(
+                            draft[0], image, standing, space.footprint().pageBytes()));
             lastTried = image.outline().window();
         } catch (UncheckedIOException e) {
             space.restDisk(e);
@@ -63,9 +97,9 @@ final class Images {
         }
     }
 
-    /** Deletes the image and its tail if the ledgers need their room. For compute threads. */
+    /** Deletes the image if the ledgers need its room. For compute threads. */
     void giveWayToLedgers() {
-        if (disk.bytes() > 0 && !space.keepsImage()) {
+        if (disk.image().exists() && !space.keepsImage()) {
             space.tryOnDisk(disk::deleteImage);
             noteDeleted();
         }
@@ -73,5 +107,25 @@ final class Images {
 
     void noteDeleted() {
         lastTried = CarriedState.NO_WINDOW;
+    }
+
+    private boolean isWithin(long bytes, JournalView journal, long settledBytes) {
+        return disk.image().end().isIn(journal) && settledBytes - disk.image().journalBytes() <= bytes;
+    }
+
+    private long allowedBytes(double share) {
+        return Math.max(leastBehindBytes, (long) (share * disk.image().fileBytes()));
+    }
+
+    /** It grows in steps, a window at a time, and has calmed down once the next step is well overdue. */
+    private void measureGrowth(long settledBytes) {
+        if (settledBytes > lastSettledBytes) {
+            long stepMillis = sinceGrowth.elapsed();
+            boolean fast =
+                    (settledBytes - lastSettledBytes) * WORTHWHILE_LIFE_MILLIS > allowedBytes(CLOSE) * stepMillis;
+            fastMillis = fast ? 2 * stepMillis : 0;
+            lastSettledBytes = settledBytes;
+            sinceGrowth.restart();
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.windlass.engine.replica;
 
 import dev.windlass.engine.log.Extents;
+import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
 import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.state.CarriedState;
@@ -36,6 +37,9 @@ public final class MemoryCopy {
     /** No record up to here is about a later window than {@link #published}, or is a dropped one that nothing overrides. */
     private Anchor settled = Anchor.EMPTY;
 
+    /** About how many bytes the journal has ever had, up to {@link #end} and up to {@link #settled}. */
+    private long journalBytes;
+
     private long settledBytes;
 
     /** What the record at {@link #end} leads to, and the first window that it is about, unless it came in an image. */
@@ -63,11 +67,16 @@ public final class MemoryCopy {
      */
     private @Nullable StateRecord held;
 
-    private record Unsettled(Version version, Anchor anchor, long bytes) {}
+    private record Unsettled(Version version, Anchor anchor, long journalBytes) {}
 
     /** What an image says of the journal. */
     record Standing(
-            Anchor anchor, long checkpoint, long checkpointBytes, long expiredBytes, List<Extents.Extent> extents) {}
+            Anchor anchor,
+            long checkpoint,
+            long checkpointBytes,
+            long expiredBytes,
+            List<Extents.Extent> extents,
+            long journalBytes) {}
 
     MemoryCopy(CarriedState state, QueryQueue queries) {
         this.state = state;
@@ -122,7 +131,8 @@ public final class MemoryCopy {
         lastVersion = record.version();
         lastRecordFrom = record.firstWindow();
         extents.add(new Extents.Extent(record.lastWindow(), span, bytes));
-        unsettled.add(new Unsettled(lastVersion, end, bytes));
+        journalBytes = Math.max(journalBytes, record.bytesBefore()) + bytes;
+        unsettled.add(new Unsettled(lastVersion, end, journalBytes));
     }
 
     /** Tells whether the journal's last record leads beyond a version. */
@@ -161,7 +171,7 @@ public final class MemoryCopy {
                 && (unsettled.size() > 1 || !endsAfter(committed.lastPass()))) {
             Unsettled record = unsettled.remove();
             settled = record.anchor();
-            settledBytes += record.bytes();
+            settledBytes = record.journalBytes();
         }
     }
 
@@ -213,13 +223,13 @@ public final class MemoryCopy {
         return end;
     }
 
-    /** Returns the size of the records that an image would now spare a restore, beyond what the last one does. */
-    long settledBytes() {
-        return settledBytes;
+    public long journalBytes() {
+        return journalBytes;
     }
 
-    void noteImage(long coveredBytes) {
-        settledBytes -= coveredBytes;
+    /** Returns how many of the {@link #journalBytes} an image would now cover. */
+    public long settledBytes() {
+        return settledBytes;
     }
 
     Standing standing() {
@@ -230,13 +240,16 @@ public final class MemoryCopy {
                 extents.expiredBytes(),
                 extents.all().stream()
                         .filter(extent -> extent.window() <= published)
-                        .toList());
+                        .toList(),
+                settledBytes);
     }
 
     /** Goes on from state that has been filled with an image. */
     void startFromImage(long window, long floor, Standing standing) {
         startFrom(window, floor, standing.anchor());
         published = window;
+        journalBytes = standing.journalBytes();
+        settledBytes = journalBytes;
         checkpoint = standing.checkpoint();
         checkpointBytes = standing.checkpointBytes();
         extents.addExpired(standing.expiredBytes());
@@ -249,17 +262,16 @@ public final class MemoryCopy {
         noteCheckpoint(window);
     }
 
-    /** Takes in the journal's next record. */
-    void replay(ChainedRecord next) {
-        if (!next.follows(end)) {
-            throw new IllegalStateException(
-                    "A copy that ends at " + end + " cannot take the record after " + next.previous());
+    /** Takes in the record that follows {@link #end} in a journal that this copy is of. */
+    void replay(Logged next, long stamp) {
+        if (next.span().start() < end.position()) {
+            throw new IllegalStateException("A copy that ends at " + end + " cannot take the record at " + next.span());
         }
         StateRecord record = StateRecord.FORMAT.decode(next.bytes());
         endAt(record.after());
         held = record;
         marks.add(record);
-        note(record, next.anchor().span(), next.anchor().stamp(), next.bytes().length);
+        note(record, next.span(), stamp, next.bytes().length);
     }
 
     private void startFrom(long window, long floor, Anchor anchor) {

@@ -45,25 +45,29 @@ final class Preloader {
 
     /** If they would not all fit, as after the node has been given less memory, the plan will be another. */
     private void run(Map<Integer, Replica> left) {
-        Map<Integer, DiskCopy.Glance> images = new TreeMap<>();
+        Map<Integer, Replica> images = new TreeMap<>();
+        Map<Integer, Replica> standbys = new TreeMap<>();
         node.fibers()
-                .compute(
-                        1,
-                        () -> left.forEach((partition, replica) ->
-                                replica.glance().ifPresent(glance -> images.put(partition, glance))));
-        if (images.values().stream().anyMatch(DiskCopy.Glance::wasStandby)) {
-            images.values().removeIf(glance -> !glance.wasStandby());
+                .forEach(
+                        left.entrySet(),
+                        copy -> copy.getValue().use(() -> {
+                            Replica replica = copy.getValue();
+                            replica.survey();
+                            if (replica.space().memoryBytes() > 0) {
+                                (replica.wasStandby() ? standbys : images).put(copy.getKey(), replica);
+                            }
+                        }));
+        Map<Integer, Replica> likely = standbys.isEmpty() ? images : standbys;
+        long bytes = likely.values().stream()
+                .mapToLong(replica -> replica.space().memoryBytes())
+                .sum();
+        if (bytes <= node.platform().pages().capacityBytes() * MemoryForecast.LIMIT_SHARE) {
+            chosen.addAll(likely.keySet());
+            likely.values()
+                    .forEach(replica -> scope.spawn(() -> replica.use(() -> loading.hold(() -> {
+                        replica.load();
+                        replica.buildIndexes();
+                    }))));
         }
-        long bytes =
-                images.values().stream().mapToLong(DiskCopy.Glance::memoryBytes).sum();
-        if (bytes > node.platform().pages().capacityBytes() * MemoryForecast.LIMIT_SHARE) {
-            return;
-        }
-        chosen.addAll(images.keySet());
-        left.forEach((partition, replica) -> {
-            if (chosen.contains(partition)) {
-                scope.spawn(() -> replica.use(() -> loading.hold(replica::load)));
-            }
-        });
     }
 }

@@ -3,23 +3,14 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.JournalView;
-import java.util.function.Consumer;
+import dev.windlass.engine.log.Logged;
+import dev.windlass.engine.log.Span;
 
 /**
- * Feeds a journal to one replica's copies, which must end in that journal. Each step on a compute thread leaves them consistent, so
- * the fiber may be cancelled at any wait.
+ * Feeds a journal to a copy in memory, which must end in that journal. Each step on a compute thread leaves it consistent, so the
+ * fiber may be cancelled at any wait.
  */
-final class Replay {
-    private final Fibers fibers;
-    private final DiskCopy disk;
-    private final ReplicaSpace space;
-
-    Replay(Fibers fibers, DiskCopy disk, ReplicaSpace space) {
-        this.fibers = fibers;
-        this.disk = disk;
-        this.space = space;
-    }
-
+record Replay(Fibers fibers, ReplicaSpace space) {
     /** Fills an empty copy with the journal's checkpoint, if it has one. */
     void checkpointInto(MemoryCopy copy, JournalView journal) {
         long window = Anchor.checkpointOf(journal);
@@ -36,66 +27,23 @@ final class Replay {
         copy.startFromCheckpoint(window);
     }
 
-    /** Brings a copy in memory to the journal's end, and returns how many bytes that took. */
-    long intoMemory(MemoryCopy copy, JournalView journal) {
-        return toEnd(copy, copy.end(), journal, _ -> {});
-    }
-
-    /** Like {@link #intoMemory}, and keeps the disk copy up as far as that is worth it. That one need not end in the journal. */
-    void intoBoth(MemoryCopy copy, JournalView journal) {
-        boolean extendsTail = disk.end().isIn(journal) && hasRoomInTail();
-        boolean diskIsBehind = extendsTail && disk.end().position() < copy.end().position();
-        var _ = toEnd(copy, diskIsBehind ? disk.end() : copy.end(), journal, record -> {
-            if (extendsTail && hasRoomInTail()) {
-                takeOnDisk(record);
-            }
-        });
-    }
-
-    /**
-     * Adds the journal's new records to the disk copy, and tells whether that has reached the end. It stops where the tail
-     * becomes long, so that a long journal goes into an image without lying on the disk first.
-     */
-    boolean ontoDisk(JournalView journal) {
-        boolean wasLong = disk.tailBytes() > disk.tailLimit();
-        return space.hasRoomOnDisk()
-                && ChainedRecord.readAfter(disk.end(), journal, records -> {
-                    fibers.compute(1, () -> records.forEach(this::takeOnDisk));
-                    return disk.end().equals(records.getLast().anchor())
-                            && space.hasRoomOnDisk()
-                            && (wasLong || disk.tailBytes() <= disk.tailLimit());
-                });
-    }
-
-    /** For compute threads. */
-    void takeInMemory(MemoryCopy copy, ChainedRecord next) {
-        copy.replay(next);
-        space.spill(copy);
-    }
-
-    private long toEnd(MemoryCopy copy, Anchor start, JournalView journal, Consumer<ChainedRecord> alsoTo) {
+    /** Brings a copy to the journal's end, and returns how many bytes that took. */
+    long toEnd(MemoryCopy copy, JournalView journal) {
+        if (!copy.end().isIn(journal)) {
+            throw new IllegalStateException("The journal does not go on from " + copy.end());
+        }
         long[] bytes = {0};
-        ChainedRecord.readAfter(start, journal, records -> {
-            fibers.compute(
-                    1,
-                    () -> records.forEach(record -> {
-                        bytes[0] += record.bytes().length;
-                        alsoTo.accept(record);
-                        if (record.anchor().position() > copy.end().position()) {
-                            takeInMemory(copy, record);
-                        }
-                    }));
+        journal.read(new Span(copy.end().position(), Long.MAX_VALUE), records -> {
+            fibers.compute(1, () -> {
+                for (Logged record : records) {
+                    bytes[0] += record.bytes().length;
+                    copy.replay(record, journal.stampOf(record.span()));
+                    space.spill(copy);
+                }
+            });
             return true;
         });
         copy.noteCheckpoint(Anchor.checkpointOf(journal));
         return bytes[0];
-    }
-
-    private void takeOnDisk(ChainedRecord record) {
-        space.tryOnDisk(() -> disk.append(record));
-    }
-
-    private boolean hasRoomInTail() {
-        return disk.tailBytes() <= 2 * disk.tailLimit() && space.hasRoomOnDisk();
     }
 }

@@ -7,7 +7,6 @@ import static dev.windlass.engine.replica.ReplicaState.OWNED;
 import static dev.windlass.engine.replica.ReplicaState.STORED;
 import static dev.windlass.engine.replica.ReplicaState.UNREAD;
 
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
@@ -59,9 +58,9 @@ public final class Replica {
         this.onDamage = onDamage;
         this.folder = node.platform().disk().folderOf(partition);
         this.pages = node.platform().pages().newAccount();
-        this.disk = new DiskCopy(folder, identity, pages, node.tuning().segmentBytes());
-        this.space = new ReplicaSpace(node, partition, pages, disk, () -> memory != null);
-        this.replay = new Replay(fibers, disk, space);
+        this.disk = new DiskCopy(folder, identity, pages);
+        this.space = new ReplicaSpace(node, partition, pages, disk, () -> state);
+        this.replay = new Replay(fibers, space);
         this.images = new Images(node, disk, space);
         this.user = new Permits(fibers, 1);
     }
@@ -71,9 +70,10 @@ public final class Replica {
         user.hold(action);
     }
 
-    /** Returns the copy in memory, once it is proven. Any fiber may ask it about the windows that it knows to be published. */
+    /** Returns the copy in memory, once it is proven and indexed. Any fiber may ask it about the windows that it knows to be published. */
     public Optional<MemoryCopy> memory() {
-        return Optional.ofNullable(memory).filter(_ -> state.isProven());
+        return Optional.ofNullable(memory)
+                .filter(copy -> state.isProven() && copy.state().isIndexed());
     }
 
     /** Returns what the state takes while it is in memory. */
@@ -82,17 +82,18 @@ public final class Replica {
     }
 
     /**
-     * Brings the state to the end of a fenced journal, from whatever this node has, and drops all that follows {@code base}. It
-     * adds nothing to the disk copy.
+     * Brings the state to the end of a fenced journal, from whatever this node has, and drops all that follows {@code base}.
      */
     public MemoryCopy restore(JournalView journal, Version base) {
         MemoryCopy warm = memory().orElse(null);
         MemoryCopy copy = prove(journal);
         long loaded = fibers.now();
-        long bytesRead = replay.intoMemory(copy, journal);
+        long bytesRead = replay.toEnd(copy, journal);
         fibers.compute(1, () -> {
             copy.endAt(base);
+            copy.state().buildIndexes();
             space.tryOnDisk(() -> disk.markAsStandby(false));
+            space.tryOnDisk(disk::deleteDraft);
         });
         moveTo(OWNED, copy);
         LOG.info(
@@ -100,23 +101,35 @@ public final class Replica {
                 partition,
                 copy.equals(warm)
                         ? "from memory"
-                        : "with " + (disk.bytes() >> 20) + " MiB from the disk in " + loadMillis + " ms",
+                        : "with " + (disk.image().fileBytes() >> 20) + " MiB from the disk in " + loadMillis + " ms",
                 bytesRead >> 10,
                 fibers.now() - loaded);
         return copy;
     }
 
-    /** Brings the state to the end of a journal that has a writer, in memory and as far as that is worth it on the disk. */
+    /** Brings the state in memory to the end of a journal that has a writer, ready to answer and to take over. */
     void followInMemory(JournalView journal, Committed committed) {
+        catchUp(journal, committed);
+        buildIndexes();
+    }
+
+    /** Like {@link #followInMemory}, for a copy that may be needed only to write an image, and then needs no indexes. */
+    void catchUp(JournalView journal, Committed committed) {
         MemoryCopy copy = prove(journal);
-        replay.intoBoth(copy, journal);
+        var _ = replay.toEnd(copy, journal);
         fibers.compute(1, () -> copy.applyCommitted(committed));
         settle(committed);
     }
 
-    /** Leaves nothing in memory, adds the journal's new records to the disk copy, and tells whether that has reached the end. */
-    boolean followOnDisk(JournalView journal) {
+    /** Leaves nothing in memory, and on the disk only an image from which the journal goes on. */
+    void keepOnDisk(JournalView journal) {
         unload();
+        survey();
+        dropUnlessIn(journal, disk.image().end());
+    }
+
+    /** Reads what an earlier process has left on the disk, but for the rows, unless that is known. */
+    void survey() {
         deleteIfDiscarded();
         if (state == UNREAD) {
             readDisk(() -> {
@@ -124,8 +137,6 @@ public final class Replica {
                 moveTo(STORED, null);
             });
         }
-        dropUnlessIn(journal, disk.end());
-        return isOnDisk(journal) && replay.ontoDisk(journal);
     }
 
     /** Notes that the state in memory holds exactly what is committed, and frees what it no longer needs in memory. */
@@ -142,21 +153,14 @@ public final class Replica {
         });
     }
 
-    /** Tells whether a new image would save a restore enough. */
-    public boolean wantsImage(JournalView journal, long published) {
-        return state != UNREAD && images.isDue(memory, journal, published);
+    /** Tells whether a new image would save a restore enough, given how many of the journal's bytes it would cover. */
+    public boolean wantsImage(JournalView journal, long published, long settledBytes) {
+        return state != UNREAD && images.isDue(journal, published, settledBytes);
     }
 
-    /** Replaces the disk copy with an image of the last window that has been {@linkplain #settle settled}. */
+    /** Replaces the image with one of the last window that has been {@linkplain #settle settled}. */
     public void writeImage() {
         images.write(proven());
-    }
-
-    /** Like {@link #writeImage}, for state that no window waits for. An index that grew in the tail's replay would triple its time. */
-    void writeImageWithRoomForTail() {
-        MemoryCopy copy = proven();
-        fibers.compute(1, () -> copy.state().makeRoom(DiskCopy.GROWTH_IN_A_TAIL));
-        images.write(copy);
     }
 
     /** Frees the memory, without waiting. */
@@ -193,12 +197,12 @@ public final class Replica {
         }
     }
 
-    /** Looks at the files that an earlier process has left, without reading them. For compute threads. */
-    Optional<DiskCopy.Glance> glance() {
+    /** Tells whether an earlier process has left that hint. */
+    boolean wasStandby() {
         try {
-            return disk.glance();
+            return fibers.compute(disk::hasStandbyMark);
         } catch (UncheckedIOException _) {
-            return Optional.empty();
+            return false;
         }
     }
 
@@ -215,9 +219,17 @@ public final class Replica {
         return copy != null && copy.isDamaged();
     }
 
-    /** Tells whether the journal goes on from the disk copy. */
-    boolean isOnDisk(JournalView journal) {
-        return disk.end().isIn(journal);
+    /** Tells whether the disk has enough for a quick restore, given the journal's bytes for published windows. */
+    boolean isOnDisk(JournalView journal, long settledBytes) {
+        return images.isNear(journal, settledBytes);
+    }
+
+    /** Builds the indexes of whatever is in memory, unless it has them. */
+    void buildIndexes() {
+        MemoryCopy copy = memory;
+        if (copy != null && !copy.state().isIndexed()) {
+            fibers.compute(1, copy.state()::buildIndexes);
+        }
     }
 
     /** Loads whatever the disk has, unless something sound is in memory. It needs no journal, and proves nothing. */
@@ -258,10 +270,8 @@ public final class Replica {
     private void loadFromDisk() {
         MemoryCopy copy = newCopy();
         try {
-            disk.loadInto(copy, record -> replay.takeInMemory(copy, record));
+            disk.loadInto(copy);
             moveTo(LOADED, copy);
-        } catch (EngineException e) {
-            throw copy.isDamaged() ? new DamagedCopy(copy.state().damage().join()) : e;
         } finally {
             if (state != LOADED) {
                 copy.state().close();
@@ -272,6 +282,7 @@ public final class Replica {
     private MemoryCopy newCopy() {
         CarriedState fresh = new CarriedState(
                 node.catalog().job(), partition, node.settings().partitions(), pages, folder);
+        fresh.deferIndexes();
         var _ = fresh.damage().thenAccept(problem -> {
             LOG.warn(
                     "The local copy of partition {} is damaged, and will be made again from the ledgers: {}",
@@ -322,8 +333,9 @@ public final class Replica {
     }
 
     private MemoryCopy proven() {
-        return memory().orElseThrow(
-                        () -> new IllegalStateException("The replica of partition " + partition + " is " + state));
+        return Optional.ofNullable(memory)
+                .filter(_ -> state.isProven())
+                .orElseThrow(() -> new IllegalStateException("The replica of partition " + partition + " is " + state));
     }
 
     private void moveTo(ReplicaState next, @Nullable MemoryCopy copy) {

@@ -1,11 +1,14 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Disk;
 import dev.windlass.engine.protocol.NodeContext;
 import java.io.UncheckedIOException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,21 +23,24 @@ final class ReplicaSpace {
     private final int partition;
     private final PagePool pages;
     private final DiskCopy disk;
-    private final CacheRoom room;
-    private final BooleanSupplier inMemory;
+    private final Disk device;
+    private final BooleanSupplier hasStandby;
+    private final Supplier<ReplicaState> state;
     private volatile long diskRestsUntil = Long.MIN_VALUE;
     private volatile long spilledBytes;
 
     /** As this node last heard it as a standby. */
     private volatile Footprint atOwner;
 
-    ReplicaSpace(NodeContext node, int partition, PagePool pages, DiskCopy disk, BooleanSupplier inMemory) {
+    ReplicaSpace(NodeContext node, int partition, PagePool pages, DiskCopy disk, Supplier<ReplicaState> state) {
         this.fibers = node.fibers();
         this.partition = partition;
         this.pages = pages;
         this.disk = disk;
-        this.room = new CacheRoom(node.platform().disk());
-        this.inMemory = inMemory;
+        this.device = node.platform().disk();
+        this.hasStandby = () -> node.tuning().standbys() != Tuning.Standbys.NONE
+                && node.lineup().count() > 1;
+        this.state = state;
         this.atOwner = new Footprint(partition, 0, 0);
     }
 
@@ -49,22 +55,27 @@ final class ReplicaSpace {
 
     /** Returns about how much memory the state would take if it were loaded. */
     long memoryBytes() {
-        return atOwner.pageBytes() > 0 ? atOwner.pageBytes() : disk.bytes();
+        return atOwner.pageBytes() > 0 ? atOwner.pageBytes() : disk.image().memoryBytes();
     }
 
-    /** Returns about how large a standby's files are. It knows its own spilled pages only while it is in memory. */
-    long standbyBytes() {
-        return disk.bytes() + (hasSpilled() ? atOwner.spilledBytes() : 0);
+    /** Tells whether another node is meant to have the image that a failover would use. */
+    boolean isSpare() {
+        return state.get() == ReplicaState.OWNED && hasStandby.getAsBoolean();
     }
 
-    /** Tells whether a whole further image may be written. */
+    /** Tells whether a whole further image may be written. None is larger than its state in memory. */
     boolean hasRoomOnDisk() {
-        long imageBytes = inMemory.getAsBoolean() ? pages.usedBytes() : memoryBytes();
-        return !diskRests() && room.takes(imageBytes + (hasSpilled() ? 0 : atOwner.spilledBytes()));
+        long imageBytes = state.get().isInMemory() ? pages.usedBytes() : memoryBytes();
+        return !diskRests() && room().takes(device.space(), imageBytes + (hasSpilled() ? 0 : atOwner.spilledBytes()));
     }
 
     boolean keepsImage() {
-        return room.keepsImages();
+        return room().keeps(device.space());
+    }
+
+    /** Tells whether a standby has files whose room the ledgers need. */
+    boolean crowdsLedgers() {
+        return hasSpilled() && !keepsImage();
     }
 
     /** Moves what is seldom read from memory to the disk, as far as that takes it. For compute threads. */
@@ -92,8 +103,12 @@ final class ReplicaSpace {
         diskRestsUntil = fibers.now() + DISK_REST_MILLIS;
     }
 
+    private CacheRoom room() {
+        return isSpare() ? CacheRoom.SPARE : CacheRoom.NEEDED;
+    }
+
     private boolean hasSpilled() {
-        return inMemory.getAsBoolean() || disk.hasImage();
+        return state.get().isInMemory() || disk.image().exists();
     }
 
     private boolean diskRests() {

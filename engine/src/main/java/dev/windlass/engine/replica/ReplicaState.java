@@ -7,7 +7,7 @@ import java.util.Set;
 enum ReplicaState {
     /** Nothing is in memory, and the files, if there are any, have not been read since this process started. */
     UNREAD,
-    /** Nothing is in memory, and it is known where the files end. They are compared with the journal at each use. */
+    /** Nothing is in memory, and it is known where the image ends. That is compared with the journal at each use. */
     STORED,
     /** It is in memory, and has not been compared with the journal. It answers nothing. */
     LOADED,

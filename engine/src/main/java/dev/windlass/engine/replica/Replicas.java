@@ -124,7 +124,7 @@ public final class Replicas implements LocalCopies {
                     .setTakingOver(loaded.contains(partition));
         }
         stopPreloading();
-        boolean keepsIdleCopies = new CacheRoom(node.platform().disk()).keepsStandbys();
+        boolean keepsIdleCopies = CacheRoom.SPARE.keeps(node.platform().disk().space());
         for (int partition : notOwned(
                 keepsIdleCopies
                         ? duties.delete()

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a replica up with a partition that another node owns: in memory while there is room, and otherwise on the disk. The
- * owner never waits for it.
+ * Keeps a replica up with a partition that another node owns: in memory while there is room, and otherwise as an image that
+ * is not far behind. The owner never waits for it.
  *
  * <p>One in memory catches up as soon as it hears of a commit, so that it can answer for that window. It has been told of the
  * journal's end before, so that works even if the owner has died since.
@@ -41,7 +41,6 @@ final class Standby {
     private final Upkeep upkeep;
     private final PagePool pages;
     private final LongSupplier wantedPageBytes;
-    private final CacheRoom room;
     private Scope scope;
     private boolean takingOver;
     private boolean caughtUp;
@@ -50,6 +49,9 @@ final class Standby {
     /** The window that was published when it last began to read the journal. */
     private long soughtWindow = CarriedState.NO_WINDOW;
 
+    /** How many of the journal's bytes are about published windows, by its owner's last word. */
+    private long settledBytes;
+
     /**
      * Starts to follow.
      *
@@ -57,7 +59,6 @@ final class Standby {
      */
     Standby(NodeContext node, int partition, Replica replica, Upkeep upkeep, LongSupplier wantedPageBytes) {
         this.wantedPageBytes = wantedPageBytes;
-        this.room = new CacheRoom(node.platform().disk());
         this.node = node;
         this.partition = partition;
         this.replica = replica;
@@ -81,9 +82,7 @@ final class Standby {
 
     Copy.Warmth warmth() {
         if (!caughtUp || replica.isDamaged()) {
-            boolean blocked = !takingOver
-                    && !replica.state().isInMemory()
-                    && !replica.space().hasRoomOnDisk();
+            boolean blocked = !takingOver && !isLoaded() && !replica.space().hasRoomOnDisk();
             return blocked ? Copy.Warmth.NO_ROOM : Copy.Warmth.CATCHING_UP;
         }
         return replica.memory().isPresent() ? Copy.Warmth.IN_MEMORY : Copy.Warmth.ON_DISK;
@@ -109,13 +108,14 @@ final class Standby {
         while (true) {
             boolean wasTakingOver = takingOver;
             try {
-                if (!takingOver && replica.space().standbyBytes() > 0 && !room.keepsStandbys()) {
+                if (!takingOver && replica.space().crowdsLedgers()) {
                     caughtUp = false;
                     replica.use(replica::delete);
                 }
                 Follow.End known = findEnd();
                 Committed committed = known.committedAsOf(node.view().progress());
                 replica.space().noteOwners(known.footprint());
+                settledBytes = known.settledBytes();
                 replica.use(() -> follow(new JournalView(node.storage(), known.journal()), committed));
             } catch (EngineException e) {
                 LOG.debug("The standby of partition {} will try again: {}", partition, e.getMessage());
@@ -160,64 +160,65 @@ final class Standby {
             replica.delete();
         }
         replica.markAsStandby();
-        if (replica.state().isInMemory()) {
+        if (isLoaded()) {
             replica.followInMemory(journal, committed);
             caughtUp = true;
-        } else if (!takingOver) {
-            caughtUp = replica.followOnDisk(journal);
-        }
-        if (takingOver && replica.memory().isEmpty()) {
+        } else if (takingOver) {
+            caughtUp = false;
             // A cluster that is behind is always near a close, and may need this very handover to catch up.
-            upkeep.run(() -> loadIntoMemory(journal, committed));
+            upkeep.run(() -> replica.followInMemory(journal, committed));
+            caughtUp = true;
+        } else {
+            replica.keepOnDisk(journal);
+            caughtUp = replica.isOnDisk(journal, settledBytes);
         }
-        if (wantsImage(journal, committed)
-                || belongsInMemory(journal) != replica.memory().isPresent()) {
+        if (wantsImage(journal, committed) || belongsInMemory(journal) != isLoaded()) {
             upkeep.offer(() -> rearrange(journal, committed));
         }
     }
 
     private void rearrange(JournalView journal, Committed committed) {
         boolean wantsImage = wantsImage(journal, committed);
-        if (replica.memory().isEmpty() && (wantsImage || belongsInMemory(journal))) {
-            loadIntoMemory(journal, committed);
+        if (!isLoaded() && belongsInMemory(journal)) {
+            replica.followInMemory(journal, committed);
+        } else if (!isLoaded() && wantsImage) {
+            replica.catchUp(journal, committed);
         }
         if (wantsImage) {
-            replica.writeImageWithRoomForTail();
+            replica.writeImage();
         }
         if (!belongsInMemory(journal)) {
             replica.unloadAndWait();
         }
-    }
-
-    private void loadIntoMemory(JournalView journal, Committed committed) {
-        caughtUp = false;
-        replica.followInMemory(journal, committed);
-        caughtUp = true;
+        caughtUp = replica.memory().isPresent() || replica.isOnDisk(journal, settledBytes);
     }
 
     /** An image is made from the state in memory, so it takes room there for a while. */
     private boolean wantsImage(JournalView journal, Committed committed) {
-        return replica.wantsImage(journal, committed.published())
-                && (replica.memory().isPresent() || fitsWithin(MemoryForecast.LIMIT_SHARE));
+        return replica.wantsImage(journal, committed.published(), settledBytes)
+                && (isLoaded() || fitsWithin(MemoryForecast.LIMIT_SHARE));
     }
 
     private boolean belongsInMemory(JournalView journal) {
         if (takingOver) {
             return true;
         }
-        boolean loaded = replica.memory().isPresent();
-        if (loaded && !replica.isOnDisk(journal)) {
+        if (isLoaded() && !replica.isOnDisk(journal, settledBytes)) {
             return fitsWithin(MemoryForecast.LIMIT_SHARE);
         }
         return node.tuning().standbys() == Tuning.Standbys.IN_MEMORY
-                && (loaded
+                && (replica.memory().isPresent()
                         ? fitsWithin(FULL_TO_UNLOAD)
                         : fitsWithin(FULL_TO_LOAD) && replica.space().hasRoomOnDisk());
     }
 
+    private boolean isLoaded() {
+        return replica.state().isInMemory();
+    }
+
     private boolean fitsWithin(double share) {
-        long wanted = wantedPageBytes.getAsLong()
-                + (replica.memory().isPresent() ? 0 : replica.space().memoryBytes());
+        long wanted =
+                wantedPageBytes.getAsLong() + (isLoaded() ? 0 : replica.space().memoryBytes());
         return wanted <= pages.capacityBytes() * share;
     }
 }

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pass how many passes its first window had had before; a record of a later pass than 0 has no other window
  * @param taken where the pass over its last window stopped, if the job has passes and this one took any input here
+ * @param bytesBefore about how many the journal has ever had before it, which tells how far behind an image is. Earlier releases wrote 0.
  */
 public record StateRecord(
         Version after,
         int pass,
         List<WindowChanges> windows,
-        @Nullable InputMark taken) {
+        @Nullable InputMark taken,
+        long bytesBefore) {
     public static final StoredFormat<StateRecord> FORMAT =
             new StoredFormat<>("state", StateRecord.class, "StateRecord");
 

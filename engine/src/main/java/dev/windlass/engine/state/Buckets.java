@@ -1,14 +1,9 @@
 package dev.windlass.engine.state;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
-import dev.windlass.engine.EngineException;
-import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
-import java.lang.foreign.MemorySegment;
 
 /**
  * A hash table of fixed size over the first rows of a table, with open addressing and linear probing.
@@ -40,19 +35,6 @@ final class Buckets implements AutoCloseable {
     static Buckets empty(PagePool pool, PagedRows rows, int count) {
         Buckets buckets = new Buckets(pool, rows, count);
         buckets.entries.reserve((long) count * Integer.BYTES);
-        return buckets;
-    }
-
-    /** Reads what {@link #save} added to an image, after the rows have been read. */
-    static Buckets load(PagePool pool, PagedRows rows, int count, ImageFile.Reader image) {
-        Buckets buckets = new Buckets(pool, rows, count);
-        try {
-            buckets.entries.load(image);
-        } catch (RuntimeException e) {
-            buckets.close();
-            throw e;
-        }
-        buckets.indexed = rows.size();
         return buckets;
     }
 
@@ -130,30 +112,9 @@ final class Buckets implements AutoCloseable {
         return slotIn(entry);
     }
 
-    /** Adds the buckets to an image, as they were when the table had that many rows. */
-    void save(int size, ImageFile.Draft image) {
-        image.addSection((long) count * Integer.BYTES, (offset, page) -> {
-            if (entries.capacityBytes() == 0) {
-                throw EngineException.unavailable("The table has outgrown its index");
-            }
-            entries.copyPage(offset, page);
-            if (indexed > size) {
-                clearFrom(size, page);
-            }
-        });
-    }
-
     @Override
     public void close() {
         entries.close();
-    }
-
-    private void clearFrom(int firstSlot, MemorySegment page) {
-        for (long offset = 0; offset < page.byteSize(); offset += Integer.BYTES) {
-            if (slotIn(page.get(JAVA_INT_UNALIGNED, offset)) >= firstSlot) {
-                page.set(JAVA_INT_UNALIGNED, offset, 0);
-            }
-        }
     }
 
     /** The hash's high bits pick the bucket, which leaves its low bits to tell the keys in one apart. */

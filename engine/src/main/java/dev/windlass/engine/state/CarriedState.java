@@ -30,7 +30,6 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -59,6 +58,7 @@ public final class CarriedState implements AutoCloseable {
     private long floor = NO_WINDOW;
 
     private volatile boolean retired;
+    private volatile boolean indexed = true;
 
     /** Creates empty state. What is seldom read goes to {@code folder} when it is {@linkplain #spill spilled}. */
     public CarriedState(JobPlan job, int partition, int partitions, PagePool pool, Folder folder) {
@@ -157,7 +157,10 @@ public final class CarriedState implements AutoCloseable {
                 declared(tables, table.name()).apply(table);
             }
         }
-        changes.archives().forEach(archive -> declared(archives, archive.name()).append(archive.added()));
+        changes.archives().forEach(archive -> declared(archives, archive.name()).apply(archive));
+        if (indexed) {
+            catchUpIndexes();
+        }
     }
 
     /**
@@ -197,10 +200,21 @@ public final class CarriedState implements AutoCloseable {
         return parts.stream().anyMatch(Part::spill);
     }
 
-    /** Grows at one go every index that could not take that share of further rows. That takes up to a second. */
-    public synchronized void makeRoom(double share) {
+    /** Has an empty state leave its indexes aside while it is filled. Until they are built it can be neither read nor run on. */
+    public void deferIndexes() {
+        indexed = false;
+    }
+
+    /** Ends that. It takes some tenths of a second for ten million rows. */
+    public synchronized void buildIndexes() {
         requireUsable();
-        tables.values().forEach(table -> table.index.makeRoom(share));
+        catchUpIndexes();
+        indexed = true;
+    }
+
+    /** Any thread may call this. */
+    public boolean isIndexed() {
+        return indexed;
     }
 
     /** Returns a check of all spilled pages. Each call of it reads one, and tells whether to go on. Other work may come between. */
@@ -249,7 +263,7 @@ public final class CarriedState implements AutoCloseable {
                         floor,
                         layout(),
                         tables.values().stream()
-                                .map(table -> table.save(version, pages))
+                                .map(table -> table.save(window, pages))
                                 .toList(),
                         archives.values().stream()
                                 .map(archive -> archive.save(version, pages))
@@ -272,6 +286,9 @@ public final class CarriedState implements AutoCloseable {
         archives.values().forEach(archive -> archive.load(archiveOutlines.next(), pages));
         latest = Version.endOf(outline.window());
         floor = outline.floor();
+        if (indexed) {
+            catchUpIndexes();
+        }
     }
 
     /**
@@ -283,8 +300,7 @@ public final class CarriedState implements AutoCloseable {
         List<Supplier<WindowChanges>> pages = new ArrayList<>();
         tables.forEach((name, table) -> addPages(pages, table.asOf(window).size(), pageRows, (from, to) -> {
             TableView view = table.asOf(window);
-            Rows rows = new Rows(view.width(), to - from);
-            IntStream.range(from, to).forEach(slot -> rows.addCopy(view, slot));
+            Rows rows = VersionedTable.copyOf(view, from, to);
             var changes = new WindowChanges.TableChanges(name, rows, new Rows(view.width()));
             return new WindowChanges(window, List.of(changes), List.of());
         }));
@@ -307,6 +323,9 @@ public final class CarriedState implements AutoCloseable {
     /** Reads a window that has finished here. The view is valid only during the call. */
     public synchronized <T> T read(long window, Function<PartitionView, T> reader) {
         requireUsable();
+        if (!indexed) {
+            throw new IllegalStateException("Partition " + partition + " is read before its indexes are built");
+        }
         if (window <= floor) {
             throw EngineException.noLongerKept(window);
         }
@@ -328,6 +347,11 @@ public final class CarriedState implements AutoCloseable {
     public synchronized void close() {
         retire();
         parts.forEach(Part::close);
+    }
+
+    private void catchUpIndexes() {
+        tables.values().forEach(table -> table.index.catchUp());
+        windowTables.catchUpIndexes();
     }
 
     private void requireUsable() {

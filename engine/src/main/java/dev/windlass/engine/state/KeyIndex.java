@@ -3,7 +3,6 @@ package dev.windlass.engine.state;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
-import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PagePool;
 import org.jspecify.annotations.Nullable;
 
@@ -67,12 +66,6 @@ final class KeyIndex implements AutoCloseable {
         return slots;
     }
 
-    /** Adds rows whose keys are distinct and not here yet. */
-    void addAll(Rows source) {
-        rows.addAll(source);
-        catchUp();
-    }
-
     /** Makes room for that many rows at once, which costs less than growing to it. The index must be empty. */
     void expect(int size) {
         int count = (int) (size / LOAD_TO_GROW);
@@ -90,27 +83,6 @@ final class KeyIndex implements AutoCloseable {
             larger.truncate(newSize);
         }
         rows.truncate(newSize);
-    }
-
-    /** Grows now, at one go, unless the table can gain that share of its rows without growing. */
-    void makeRoom(double share) {
-        int expected = (int) Math.min(rows.size() * (1 + share), rowsAt(LOAD_TO_GROW, MAX_BUCKETS) - 1);
-        if (expected >= rowsAt(LOAD_TO_GROW, buckets.count())) {
-            Buckets next = largerFor(expected);
-            next.addUpTo(rows.size());
-            switchTo(next);
-        }
-    }
-
-    /** Adds the index of the first rows to an image, and returns its number of buckets. */
-    int save(int size, ImageFile.Draft image) {
-        buckets.save(size, image);
-        return buckets.count();
-    }
-
-    void load(int bucketCount, ImageFile.Reader image) {
-        buckets.close();
-        buckets = Buckets.load(pool, rows, bucketCount, image);
     }
 
     @Override
@@ -141,8 +113,11 @@ final class KeyIndex implements AutoCloseable {
         }
     }
 
-    /** Enters all rows, and takes the growth as far as it must be by now to end before the buckets are full. */
-    private void catchUp() {
+    /**
+     * Enters the rows that have been added behind its back, and takes the growth as far as it must be by now to end before the buckets
+     * are full. Entering many at once costs a third as much as growing with them.
+     */
+    void catchUp() {
         int size = rows.size();
         if (size >= rowsAt(LOAD_TO_GROW, buckets.count())) {
             Buckets next = largerFor(size);

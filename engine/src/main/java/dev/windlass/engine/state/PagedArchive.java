@@ -12,8 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** An {@link Archive} as small packed blocks in a {@link PageLog}. No block holds rows of two passes. */
+/** An {@link Archive} as small packed blocks in a {@link PageLog}. No block holds rows of two passes. The journal gets the same blocks. */
 final class PagedArchive implements Archive, Part {
     /** Reading one row decodes its whole block. With pages of 64 KiB, a block has 256 rows. */
     private static final int PAGE_BYTES_PER_BLOCK_ROW = 256;
@@ -112,9 +113,32 @@ final class PagedArchive implements Archive, Part {
 
     /** Returns what the pass that began last has added so far, if anything. */
     Optional<WindowChanges.ArchiveChanges> changes() {
-        return size == carriedSize
-                ? Optional.empty()
-                : Optional.of(new WindowChanges.ArchiveChanges(spec.name(), read(carriedSize, size)));
+        if (size == carriedSize) {
+            return Optional.empty();
+        }
+        int first = blocksBefore(carriedSize);
+        return Optional.of(new WindowChanges.ArchiveChanges(
+                spec.name(),
+                new Rows(spec.width()),
+                log.getBytes(offsetOf(first), Math.toIntExact(log.end() - offsetOf(first))),
+                IntStream.range(first, blockCount)
+                        .map(block -> firstRowOf(block + 1) - firstRowOf(block))
+                        .toArray(),
+                IntStream.range(first, blockCount)
+                        .map(block -> (int) (offsetOf(block + 1) - offsetOf(block)))
+                        .toArray()));
+    }
+
+    void apply(WindowChanges.ArchiveChanges changes) {
+        append(changes.added());
+        long offset = log.end();
+        log.append(changes.blocks(), changes.blocks().length);
+        for (int block = 0; block < changes.blockRows().length; block++) {
+            enterBlock(size, offset);
+            blockCount++;
+            size = Math.addExact(size, changes.blockRows()[block]);
+            offset += changes.blockBytes()[block];
+        }
     }
 
     @Override
@@ -163,15 +187,22 @@ final class PagedArchive implements Archive, Part {
     Outline save(Version version, ImageFile.Draft image) {
         int savedSize = sizeAt(version);
         int savedBlocks = blocksBefore(savedSize);
-        image.addSection((long) savedBlocks * BLOCK_FIELDS * Long.BYTES, blocks::copyPage);
+        image.addRows(savedBlocks, (from, to) -> {
+            Rows starts = new Rows(BLOCK_FIELDS, to - from);
+            IntStream.range(from, to).forEach(block -> starts.add(field(block, FIRST_ROW), field(block, OFFSET)));
+            return starts;
+        });
         return new Outline(savedSize, savedBlocks, log.save(offsetOf(savedBlocks), image), marks.save(version));
     }
 
     void load(Outline outline, ImageFile.Reader image) {
-        blocks.load(image);
+        blocks.reserve((long) outline.blockCount() * BLOCK_FIELDS * Long.BYTES);
+        image.nextRows(outline.blockCount(), starts -> {
+            blocks.setLongs((long) blockCount * BLOCK_FIELDS, starts);
+            blockCount += starts.size();
+        });
         log.load(outline.log(), image);
         marks.load(outline.marks());
-        blockCount = outline.blockCount();
         size = outline.size();
     }
 
@@ -186,19 +217,24 @@ final class PagedArchive implements Archive, Part {
     private void appendBlock(Rows block) {
         int newSize = Math.addExact(size, block.size());
         ByteBuffer packed =
-                ByteBuffer.allocate(Math.toIntExact(block.maxPackedBytes())).order(ByteOrder.nativeOrder());
+                ByteBuffer.allocate(Math.toIntExact(block.maxPackedBytes())).order(ByteOrder.LITTLE_ENDIAN);
         block.writePackedTo(packed);
-        blocks.reserve((blockCount + 1L) * BLOCK_FIELDS * Long.BYTES);
-        blocks.setLong((long) blockCount * BLOCK_FIELDS + FIRST_ROW, size);
-        blocks.setLong((long) blockCount * BLOCK_FIELDS + OFFSET, log.end());
+        enterBlock(size, log.end());
         log.append(packed.array(), packed.position());
         blockCount++;
         size = newSize;
     }
 
+    /** Notes where the next block starts, which does not count it yet. */
+    private void enterBlock(int firstRow, long offset) {
+        blocks.reserve((blockCount + 1L) * BLOCK_FIELDS * Long.BYTES);
+        blocks.setLong((long) blockCount * BLOCK_FIELDS + FIRST_ROW, firstRow);
+        blocks.setLong((long) blockCount * BLOCK_FIELDS + OFFSET, offset);
+    }
+
     private Rows unpack(int block) {
         byte[] packed = log.getBytes(offsetOf(block), (int) (offsetOf(block + 1) - offsetOf(block)));
-        return Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.nativeOrder()));
+        return Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN));
     }
 
     private int sizeAt(Version version) {
@@ -208,6 +244,10 @@ final class PagedArchive implements Archive, Part {
     /** Returns how many blocks start before a row. */
     private int blocksBefore(int row) {
         return Bisection.first(blockCount, block -> field(block, FIRST_ROW) >= row);
+    }
+
+    private int firstRowOf(int block) {
+        return block == blockCount ? size : (int) field(block, FIRST_ROW);
     }
 
     private long offsetOf(int block) {

@@ -1,7 +1,6 @@
 package dev.windlass.engine.state;
 
 import dev.windlass.api.Rows;
-import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
 import java.util.Arrays;
@@ -19,9 +18,6 @@ final class PagedRows implements AutoCloseable {
     private int endCount;
     private int textBytes;
     private byte[] comparedText = {};
-
-    /** What an image says of rows, beside their pages. */
-    record Outline(int size, int endCount, int textBytes) {}
 
     PagedRows(PagePool pool, int width) {
         this.width = width;
@@ -65,6 +61,12 @@ final class PagedRows implements AutoCloseable {
     }
 
     void addAll(Rows source) {
+        if (!source.hasBytes() && source.width() == width) {
+            fields.reserve(((long) size + source.size()) * width * Long.BYTES);
+            fields.setLongs((long) size * width, source);
+            size += source.size();
+            return;
+        }
         for (int row = 0; row < source.size(); row++) {
             int slot = add(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
             for (int field = 1; field < width; field++) {
@@ -110,27 +112,6 @@ final class PagedRows implements AutoCloseable {
         textBytes = textOffset(newSize);
         endCount = Math.min(endCount, newSize);
         size = newSize;
-    }
-
-    /** Adds the first rows to an image. {@code correction} may change each page of fields once that has been copied. */
-    Outline save(int rows, ImageFile.PageSource correction, ImageFile.Draft image) {
-        Outline outline = new Outline(rows, Math.min(endCount, rows), textOffset(rows));
-        image.addSection((long) rows * width * Long.BYTES, (offset, page) -> {
-            fields.copyPage(offset, page);
-            correction.copy(offset, page);
-        });
-        image.addSection(outline.textBytes(), text::copyPage);
-        image.addSection((long) outline.endCount() * Integer.BYTES, textEnds::copyPage);
-        return outline;
-    }
-
-    void load(Outline outline, ImageFile.Reader image) {
-        fields.load(image);
-        text.load(image);
-        textEnds.load(image);
-        size = outline.size();
-        endCount = outline.endCount();
-        textBytes = outline.textBytes();
     }
 
     @Override

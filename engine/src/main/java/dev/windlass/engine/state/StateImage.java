@@ -3,10 +3,10 @@ package dev.windlass.engine.state;
 import dev.windlass.engine.page.ImageFile;
 import java.util.List;
 
-/** One partition's state as it lies in memory, about to be written to a file. */
-public record StateImage(Outline outline, ImageFile.Draft pages) {
+/** One partition's state as a published window left it, about to be written to a file. */
+public record StateImage(Outline outline, ImageFile.Draft pieces) {
     /**
-     * All of it that is not in pages.
+     * All of it that is not in its pieces.
      *
      * @param window the last that it holds
      * @param floor the earliest window whose end state it holds

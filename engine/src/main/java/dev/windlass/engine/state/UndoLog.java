@@ -1,13 +1,10 @@
 package dev.windlass.engine.state;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
+import dev.windlass.api.Rows;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
-import java.lang.foreign.MemorySegment;
 
 /**
  * The values that a table's rows used to have. Entries are numbered for ever, and each row's are chained, newest first.
@@ -117,42 +114,33 @@ final class UndoLog implements AutoCloseable {
         return entries.spillBefore(entry * width * Long.BYTES);
     }
 
-    /** Gives a copied page of the rows' fields the values that it had when the log had that size. */
-    void undo(long logSize, long offset, MemorySegment page) {
-        if (size == logSize) {
-            return;
-        }
-        long first = offset / Long.BYTES;
-        long end = first + page.byteSize() / Long.BYTES;
-        for (int slot = (int) (first / width); (long) slot * width < end; slot++) {
-            if (head(slot) >= logSize) {
-                long row = (long) slot * width;
-                for (long index = Math.max(first, row + 1); index < Math.min(end, row + width); index++) {
-                    long value = valueAt(logSize, slot, (int) (index - row));
-                    page.set(JAVA_LONG_UNALIGNED, (index - first) * Long.BYTES, value);
-                }
-            }
-        }
-    }
-
     /** Adds the log to an image, as it was when it had that size. Nothing may be dropped until the image is written. */
     Outline save(long logSize, int rowCount, ImageFile.Draft image) {
-        image.addSection(Math.min(heads.capacityBytes(), (long) rowCount * Integer.BYTES), (offset, page) -> {
-            heads.copyPage(offset, page);
-            for (long at = 0; size > logSize && at < page.byteSize(); at += Integer.BYTES) {
-                long entry = head((int) ((offset + at) / Integer.BYTES));
+        image.addRows(rowCount, (from, to) -> {
+            Rows changed = new Rows(2);
+            for (int slot = from; slot < to; slot++) {
+                long entry = head(slot);
                 while (entry >= logSize) {
                     entry = previous(entry);
-                    page.set(JAVA_INT_UNALIGNED, at, headFor(entry));
+                }
+                if (headFor(entry) != 0) {
+                    changed.add(slot, headFor(entry));
                 }
             }
+            return changed;
         });
         return new Outline(base, entries.save(logSize * width * Long.BYTES, image));
     }
 
+    /** Comes after the rows have been loaded. */
     void load(Outline outline, ImageFile.Reader image) {
         base = outline.base();
-        heads.load(image);
+        image.nextRows(rows.size(), changed -> {
+            for (int row = 0; row < changed.size(); row++) {
+                heads.reserve((changed.get(row, 0) + 1) * Integer.BYTES);
+                heads.setInt(changed.get(row, 0), (int) changed.get(row, 1));
+            }
+        });
         entries.load(outline.entries(), image);
         size = entries.end() / Long.BYTES / width;
     }

@@ -23,6 +23,8 @@ final class VersionedTable extends TableKeys implements Table, Part {
      */
     private static final int ROWS_PER_RECENT_ENTRY = 8;
 
+    private static final int USUAL_TEXT_BYTES = 32;
+
     private final String name;
     private final UndoLog undoLog;
     private final Marks rowMarks = new Marks();
@@ -32,7 +34,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
     private Version finished = Version.EMPTY;
 
     /** What an image says of a table, beside its pages. */
-    record Outline(PagedRows.Outline rows, int buckets, UndoLog.Outline undoLog, Rows rowMarks, Rows undoMarks) {}
+    record Outline(int size, UndoLog.Outline undoLog, Rows rowMarks, Rows undoMarks) {}
 
     VersionedTable(String name, PagedRows rows, int partition, PagePool pool, PageLog oldValues) {
         super(rows, new KeyIndex(pool, rows, partition));
@@ -96,10 +98,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         if (rows.size() == carriedSize && undoLog.size() == carriedUndoSize) {
             return Optional.empty();
         }
-        Rows added = new Rows(width(), rows.size() - carriedSize);
-        for (int slot = carriedSize; slot < rows.size(); slot++) {
-            added.addCopy(this, slot);
-        }
+        Rows added = copyOf(this, carriedSize, rows.size());
         Rows updated = new Rows(width(), Math.toIntExact(undoLog.size() - carriedUndoSize));
         for (long entry = carriedUndoSize; entry < undoLog.size(); entry++) {
             int slot = undoLog.slotOf(entry);
@@ -111,8 +110,9 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return Optional.of(new WindowChanges.TableChanges(name, added, updated));
     }
 
+    /** Leaves the new rows out of the index. */
     void apply(WindowChanges.TableChanges changes) {
-        index.addAll(changes.added());
+        rows.addAll(changes.added());
         Rows updated = changes.updated();
         long[] prefetched = new long[Buckets.PREFETCH_ROWS];
         for (int from = 0; from < updated.size(); from += prefetched.length) {
@@ -195,21 +195,28 @@ final class VersionedTable extends TableKeys implements Table, Part {
         };
     }
 
-    /** Adds the table to an image, as it was at a version that will not be rolled back. */
-    Outline save(Version version, ImageFile.Draft image) {
-        int size = sizeAt(version);
-        long undoSize = undoSizeAt(version);
+    /** Adds the table to an image, as a window left it that will not be rolled back. The index is quicker to build than to read. */
+    Outline save(long window, ImageFile.Draft image) {
+        Version version = Version.endOf(window);
+        TableView view = asOf(window);
+        for (int from = 0; from < view.size(); ) {
+            int start = from;
+            int end = pieceEnd(start, Math.min(view.size(), start + image.pieceRows()), image.pieceRows());
+            image.add(() -> copyOf(view, start, end));
+            from = end;
+        }
         return new Outline(
-                rows.save(size, (offset, page) -> undoLog.undo(undoSize, offset, page), image),
-                index.save(size, image),
-                undoLog.save(undoSize, size, image),
+                view.size(),
+                undoLog.save(undoSizeAt(version), view.size(), image),
                 rowMarks.save(version),
                 undoMarks.save(version));
     }
 
+    /** Leaves the rows out of the index. */
     void load(Outline outline, ImageFile.Reader image) {
-        rows.load(outline.rows(), image);
-        index.load(outline.buckets(), image);
+        while (rows.size() < outline.size()) {
+            rows.addAll(image.next());
+        }
         undoLog.load(outline.undoLog(), image);
         rowMarks.load(outline.rowMarks());
         undoMarks.load(outline.undoMarks());
@@ -220,6 +227,20 @@ final class VersionedTable extends TableKeys implements Table, Part {
         rows.close();
         index.close();
         undoLog.close();
+    }
+
+    static Rows copyOf(TableView table, int from, int to) {
+        Rows copy = new Rows(table.width(), to - from);
+        for (int slot = from; slot < to; slot++) {
+            copy.addCopy(table, slot);
+        }
+        return copy;
+    }
+
+    /** Long keys make for fewer rows in a piece. */
+    private int pieceEnd(int from, int limit, int pieceRows) {
+        long maxTextEnd = rows.textOffset(from) + (long) pieceRows * USUAL_TEXT_BYTES;
+        return from + 1 + Bisection.first(limit - from - 1, more -> rows.textOffset(from + more + 2) > maxTextEnd);
     }
 
     private int sizeAt(Version version) {

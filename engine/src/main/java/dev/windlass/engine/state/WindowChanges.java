@@ -15,8 +15,18 @@ public record WindowChanges(long window, List<TableChanges> tables, List<Archive
     public record TableChanges(
             String name, @Packed Rows added, @Packed Rows updated) {}
 
-    /** One archive's new rows. */
-    public record ArchiveChanges(String name, @Packed Rows added) {}
+    /**
+     * One archive's new rows: those of {@code added}, and then those of the blocks.
+     *
+     * @param blocks packed batches of rows, one after the other, just as an archive holds them
+     * @param blockRows how many rows each of those has
+     * @param blockBytes and how many bytes
+     */
+    public record ArchiveChanges(String name, @Packed Rows added, byte[] blocks, int[] blockRows, int[] blockBytes) {
+        public ArchiveChanges(String name, Rows added) {
+            this(name, added, new byte[0], new int[0], new int[0]);
+        }
+    }
 
     public boolean isEmpty() {
         return tables.isEmpty() && archives.isEmpty();

@@ -50,6 +50,10 @@ final class WindowTables implements Part {
         open(changes.name(), changes.added().width()).apply(changes);
     }
 
+    void catchUpIndexes() {
+        tables.values().forEach(table -> table.index.catchUp());
+    }
+
     @Override
     public void begin(Version version) {
         if (version.window() != current.window()) {

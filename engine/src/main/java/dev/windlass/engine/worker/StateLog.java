@@ -126,6 +126,7 @@ final class StateLog {
                 journal.view().outline(),
                 committed(),
                 replica.footprint(),
+                copy.settledBytes(),
                 new Follow.Moment(node.view().plan().epoch(), ++descriptions, rolledBack));
     }
 
@@ -141,7 +142,7 @@ final class StateLog {
         journal.attach(new Attachment.Checkpoint(window - 1), pages, _ -> true);
         copy.startFromCheckpoint(window - 1);
         lastPass = Version.endOf(window);
-        StateRecord empty = new StateRecord(lastPass, 0, List.of(), null);
+        StateRecord empty = new StateRecord(lastPass, 0, List.of(), null, copy.journalBytes());
         append(empty, StateRecord.FORMAT.encode(empty));
         node.fibers().compute(1, () -> state.forgetBefore(window - 1));
     }
@@ -152,7 +153,7 @@ final class StateLog {
                 windows.stream().filter(changes -> !changes.isEmpty()).toList();
         boolean mayEndWithDropped = !lastAppend.isDone() || copy.endsAfter(lastPass);
         if (!changed.isEmpty() || taken != null || mayEndWithDropped) {
-            StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken);
+            StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken, copy.journalBytes());
             byte[] bytes = node.fibers().compute(() -> StateRecord.FORMAT.encode(record));
             copy.marks().add(record);
             append(record, bytes);
@@ -214,7 +215,7 @@ final class StateLog {
         if (copy.isWorthCompacting(node.tuning().segmentBytes())) {
             upkeep.offer(this::writeCheckpoint);
         }
-        if (replica.wantsImage(journal.view(), published)) {
+        if (replica.wantsImage(journal.view(), published, copy.settledBytes())) {
             upkeep.offer(replica::writeImage);
         }
         journal.detach(attachment -> attachment instanceof Attachment.Cut cut && cut.window() <= published);

@@ -16,7 +16,6 @@ import dev.windlass.engine.platform.Disk;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Platform;
-import dev.windlass.engine.platform.Scheduler;
 import dev.windlass.engine.platform.ThreadScheduler;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.state.CarriedState;
@@ -44,12 +43,10 @@ final class Bench {
     final PagePool pool = new PagePool(128, Long.MAX_VALUE, Arena.ofAuto());
     final MemoryFolder folder;
     final ScriptedJournal ledgers = new ScriptedJournal();
-    long millisPerLookAtTheClock;
 
     private final int partition;
     final NodeContext node;
     private Replica replica;
-    private long millis;
 
     Bench() {
         this(new UUID(0, 0), 0, new MemoryFolder());
@@ -61,10 +58,7 @@ final class Bench {
         Function<Object[], CompletableFuture<?>> peek = arguments -> completedFuture(ledgers.peek((long) arguments[0]));
         Platform platform = new Platform(
                 cluster,
-                standIn(
-                        Scheduler.class,
-                        new ThreadScheduler(1),
-                        Map.of("monotonicMillis", _ -> millis += millisPerLookAtTheClock)),
+                new ThreadScheduler(1),
                 null,
                 standIn(Ledgers.class, null, Map.of("peek", peek)),
                 null,
@@ -136,7 +130,7 @@ final class Bench {
         var table = new WindowChanges.TableChanges(TABLE.name(), added, new Rows(TABLE.width()));
         Version base = pass == 0 ? Version.endOf(window - 1) : Version.afterPass(window, pass - 1);
         byte[] record = StateRecord.FORMAT.encode(
-                new StateRecord(base, pass, List.of(new WindowChanges(window, List.of(table), List.of())), null));
+                new StateRecord(base, pass, List.of(new WindowChanges(window, List.of(table), List.of())), null, 0));
         ledgers.append(record);
     }
 

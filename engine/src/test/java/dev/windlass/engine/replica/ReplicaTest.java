@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a replica had, and whatever failed on the way, it ends with exactly what the journal says. */
@@ -24,46 +23,41 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplicaTest {
     private final Bench bench = new Bench();
 
-    enum Files {
-        TAIL,
-        IMAGE;
-
-        void write(Replica replica, Bench bench, long published) {
-            replica.followInMemory(bench.journal(), allThrough(published));
-            if (this == IMAGE) {
-                replica.writeImage();
-            }
-        }
-    }
-
     @Test
     void aCopyThatCouldNotReadTheJournalSkipsNoRecordLater() {
         bench.writeWindows(0, 5);
-        bench.use(replica -> replica.followOnDisk(bench.journal()));
-        bench.restart();
+        leaveImage(4);
         bench.writeWindows(5, 10);
-
         bench.ledgers.readsFail = true;
         assertThatThrownBy(() -> bench.use(replica -> replica.followInMemory(bench.journal(), allThrough(9))))
                 .isInstanceOf(EngineException.class);
         bench.ledgers.readsFail = false;
-        bench.use(replica -> replica.followOnDisk(bench.journal()));
+        bench.use(replica -> replica.keepOnDisk(bench.journal()));
         bench.writeWindows(10, 15);
         bench.use(replica -> replica.followInMemory(bench.journal(), allThrough(14)));
 
         assertRestores(14, keys(0, 15));
     }
 
-    /** As when the process is paused, so that the disk's rest is over by the time that anyone asks. */
     @Test
-    void aWriteThatFailsLeavesNoGapInTheTail() {
-        bench.writeWindows(0, 100);
+    void aWriteThatFailsLeavesTheEarlierImage() {
+        bench.writeWindows(0, 50);
+        leaveImage(49);
+        bench.writeWindows(50, 100);
         bench.folder.refuseWriteAfter(3);
-        bench.millisPerLookAtTheClock = 60_000;
-        bench.use(replica -> replica.followOnDisk(bench.journal()));
-        bench.restart();
+        leaveImage(99);
 
+        assertThat(bench.folder.names()).containsExactly(Disk.IMAGE);
         assertRestores(99, keys(0, 100));
+    }
+
+    @Test
+    void aCopyThatWasLoadedOnlyForAnImageAnswersNothing() {
+        bench.writeWindows(0, 3);
+        bench.use(replica -> replica.catchUp(bench.journal(), allThrough(2)));
+        assertThat(bench.<Optional<MemoryCopy>>call(Replica::memory)).isEmpty();
+
+        assertRestoresFromTheFilesAlone(2, keys(0, 3));
     }
 
     @Test
@@ -120,29 +114,26 @@ class ReplicaTest {
     }
 
     /** Each owner that failed to restore such a journal has left an empty segment, and earlier releases wrote on. */
-    @ParameterizedTest
-    @EnumSource
-    void everyCopyGoesOnPastATornRecord(Files files) {
+    @Test
+    void aCopyGoesOnPastATornRecord() {
         bench.writeWindows(0, 3);
         bench.ledgers.appendTornRecord();
         bench.ledgers.startSegment();
         bench.ledgers.startSegment();
-        leave(files, 2);
+        leaveImage(2);
         bench.writeWindows(3, 6);
 
-        boolean atTheEnd = bench.call(replica -> replica.followOnDisk(bench.journal()));
-        assertThat(atTheEnd).isTrue();
-        bench.restart();
+        leaveImage(5);
+
         assertRestoresFromTheFilesAlone(5, keys(0, 6));
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aCopyOfAnotherHistoryWithTheSameLastRecordIsNotUsed(Files files) {
+    @Test
+    void aCopyOfAnotherHistoryWithTheSameLastRecordIsNotUsed() {
         bench.write(0, 0);
         bench.ledgers.startSegment();
         bench.writeWindows(1, 4);
-        leave(files, 3);
+        leaveImage(3);
         bench.ledgers.goBackTo(1);
         bench.write(1, 50);
         bench.writeWindows(2, 4);
@@ -152,12 +143,12 @@ class ReplicaTest {
 
     /** The other journal is given even the same stamp. */
     @ParameterizedTest
-    @CsvSource({"TAIL,0,1", "TAIL,1,0", "IMAGE,0,1", "IMAGE,1,0"})
-    void aCopyOfAnotherClusterOrPartitionIsNotUsed(Files files, int cluster, int partition) {
+    @CsvSource({"0,1", "1,0"})
+    void aCopyOfAnotherClusterOrPartitionIsNotUsed(int cluster, int partition) {
         Bench other = new Bench(new UUID(0, cluster), partition, bench.folder);
         other.write(0, 50);
         other.writeWindows(1, 3);
-        other.use(replica -> files.write(replica, other, 2));
+        leaveImage(other, 2);
         bench.writeWindows(0, 3);
 
         assertRestores(2, keys(0, 3));
@@ -166,7 +157,7 @@ class ReplicaTest {
     @Test
     void aDamagedCopyThatCannotBeDeletedIsLeftAside() {
         bench.writeWindows(0, 3);
-        leave(Files.IMAGE, 2);
+        leaveImage(2);
         bench.folder.flipABit(Disk.IMAGE, 0);
         bench.folder.refuseDeletions();
 
@@ -176,7 +167,7 @@ class ReplicaTest {
     @Test
     void aCopyAnswersNothingUntilItHasBeenComparedWithTheJournal() {
         bench.writeWindows(0, 3);
-        leave(Files.IMAGE, 2);
+        leaveImage(2);
         bench.use(Replica::load);
 
         assertThat(bench.pool.usedBytes()).isPositive();
@@ -216,9 +207,16 @@ class ReplicaTest {
     }
 
     /** Leaves the files that a standby would have, and nothing in memory. */
-    private void leave(Files files, long published) {
-        bench.use(replica -> files.write(replica, bench, published));
-        bench.restart();
+    private void leaveImage(long published) {
+        leaveImage(bench, published);
+    }
+
+    private static void leaveImage(Bench on, long published) {
+        on.use(replica -> {
+            replica.catchUp(on.journal(), allThrough(published));
+            replica.writeImage();
+        });
+        on.restart();
     }
 
     private void assertRestoresFromTheFilesAlone(long window, List<Long> keys) {

@@ -12,7 +12,6 @@ import dev.windlass.api.Schema;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.page.DamagedCopy;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PagePool;
@@ -45,30 +44,24 @@ class StateImageTest {
     void everyKeptWindowReadsTheSameAfterReopening(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         TreeMap<Long, List<String>> published = new TreeMap<>();
-        int reopened = 0;
         for (long window = 0; window < 60; window++) {
             runPasses(window, random);
             published.put(window, read(state, window));
             published.headMap(window - KEPT_WINDOWS, true).clear();
             state.forgetBefore(window - KEPT_WINDOWS);
 
-            state.makeRoom(random.nextInt(4) * 0.1);
             long next = window + 1;
             StateImage image = state.image(window);
-            boolean written = write(image, () -> {
+            write(image, () -> {
                 runPasses(next, random);
                 if (random.nextBoolean()) {
                     state.rollBackTo(Version.endOf(next - 1));
                 }
             });
             state.rollBackTo(Version.endOf(window));
-            if (written) {
-                reopen(image);
-                reopened++;
-            }
+            reopen(image);
             published.forEach((kept, contents) -> assertThat(read(state, kept)).isEqualTo(contents));
         }
-        assertThat(reopened).isGreaterThan(45);
         state.close();
         assertThat(pool.usedBytes()).isZero();
     }
@@ -132,32 +125,27 @@ class StateImageTest {
         return image;
     }
 
-    /** Tells whether the image was finished, which it is not if the index has grown meanwhile. */
-    private boolean write(StateImage image, Runnable meanwhile) {
+    private void write(StateImage image, Runnable meanwhile) {
         folder.delete("image");
         Folder.File file = folder.open("image");
-        try {
-            for (int slice = 0; image.pages().writeSome(file, 1_000); slice++) {
-                if (slice % 16 == 0) {
-                    state.rollBackTo(Version.endOf(image.outline().window()));
-                    meanwhile.run();
-                }
+        for (int slice = 0; image.pieces().writeSome(file, 1_000); slice++) {
+            if (slice % 16 == 0) {
+                state.rollBackTo(Version.endOf(image.outline().window()));
+                meanwhile.run();
             }
-        } catch (EngineException e) {
-            assertThat(e).hasMessageContaining("outgrown");
-            return false;
         }
-        image.pages().finish(folder, file, new byte[0]);
-        return true;
+        image.pieces().finish(folder, file, new byte[0]);
     }
 
     private void reopen(StateImage image) {
         state.close();
         folder = folder.copy();
         state = new CarriedState(JOB, 0, 1, pool, folder);
+        state.deferIndexes();
         state.load(
                 image.outline(),
                 ImageFile.Reader.open(folder.open("image"), pool).orElseThrow());
+        state.buildIndexes();
     }
 
     private void runPasses(long window, SplittableRandom random) {

@@ -9,6 +9,7 @@ import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -226,9 +228,9 @@ class BudgetTest {
             ClusterStatus status = status();
             assertThat(status.epoch()).isEqualTo(epoch);
             assertThat(status.nodes()).allMatch(node -> node.state() == NodeState.UP);
-            assertThat(status.reserves().partitionsWithoutStandby()).isPositive();
             long ledgerBytes = 3 * s.cluster.site().ledgers().bytes();
             assertThat(ledgerBytes).isBetween(2 * DISK_BYTES, 4 * DISK_BYTES);
+            assertStandbysGiveWayOnSmallerDisks();
             s.clients.readWhole(status().published());
             s.cluster.crash(4);
             s.await("take the partitions over", () -> hasPlacedAll(status()));
@@ -264,6 +266,23 @@ class BudgetTest {
             most.forEach(machine -> machine.setDiskFull(false));
             assertWritesGoOn();
         });
+    }
+
+    private void assertStandbysGiveWayOnSmallerDisks() {
+        Site site = s.cluster.site();
+        LongSupplier copyBytes = () -> s.cluster.nodes().stream()
+                .mapToLong(node -> site.disk(node).bytes())
+                .sum();
+        long before = copyBytes.getAsLong();
+        s.cluster
+                .nodes()
+                .forEach(node -> site.setDiskBytes(
+                        node, site.ledgers().bytesOn(node) + site.disk(node).bytes() + DISK_BYTES / 100));
+        s.world.sleep(SETTLE_MILLIS);
+
+        assertThat(status().reserves().partitionsWithoutStandby()).isPositive();
+        assertThat(copyBytes.getAsLong()).isLessThan(before - s.nodes * DISK_BYTES / 50);
+        s.cluster.nodes().forEach(node -> site.setDiskBytes(node, DISK_BYTES));
     }
 
     private void fillMemory() {

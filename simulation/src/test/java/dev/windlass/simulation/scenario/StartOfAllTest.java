@@ -22,6 +22,9 @@ class StartOfAllTest {
     private static final int SETTLE_MILLIS = 5_000;
     private static final int LOOK_MILLIS = 100;
 
+    /** Fifteen steps of the slowest nodes. */
+    private static final int MAX_START_MILLIS = 120_000;
+
     /** A machine that restores has no processor time left for anything else. */
     private static final int BUSY_SLOWDOWN = 30;
 
@@ -111,14 +114,14 @@ class StartOfAllTest {
         s.cluster.nodes().forEach(node -> setRestoring(node, true));
         s.cluster.nodes().forEach(s.cluster::start);
         s.world.start(() -> s.close(WINDOWS));
-        s.clients.expect("publish the window", () -> {
-            do {
-                s.world.sleep(LOOK_MILLIS);
-                seen.add(s.clients.status());
-                boolean planned = seen.getLast().epoch() > epoch;
-                seen.getLast().nodes().forEach(node -> setRestoring(node.id(), !planned || isRestoring(node)));
-            } while (!Long.valueOf(WINDOWS).equals(seen.getLast().published()));
-        });
+        long deadline = s.world.millis() + MAX_START_MILLIS;
+        do {
+            assertThat(s.world.millis()).isLessThan(deadline);
+            s.world.sleep(LOOK_MILLIS);
+            seen.add(s.clients.status());
+            boolean planned = seen.getLast().epoch() > epoch;
+            seen.getLast().nodes().forEach(node -> setRestoring(node.id(), !planned || isRestoring(node)));
+        } while (!Long.valueOf(WINDOWS).equals(seen.getLast().published()));
         s.cluster.nodes().forEach(node -> setRestoring(node, false));
     }
 
