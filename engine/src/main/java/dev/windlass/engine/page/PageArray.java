@@ -86,6 +86,22 @@ public final class PageArray implements AutoCloseable {
         pageAt(offset).set(JAVA_INT_UNALIGNED, offset & offsetMask, value);
     }
 
+    public int pageBytes() {
+        return offsetMask + 1;
+    }
+
+    /** Fills {@code target} with the elements from an index on, which must lie in one page. */
+    public void getInts(long index, int[] target) {
+        long offset = index * Integer.BYTES;
+        MemorySegment.copy(pageAt(offset), JAVA_INT_UNALIGNED, offset & offsetMask, target, 0, target.length);
+    }
+
+    /** The opposite of {@link #getInts}. */
+    public void setInts(long index, int[] source) {
+        long offset = index * Integer.BYTES;
+        MemorySegment.copy(source, 0, pageAt(offset), JAVA_INT_UNALIGNED, offset & offsetMask, source.length);
+    }
+
     public byte getByte(long offset) {
         return pageAt(offset).get(JAVA_BYTE, offset & offsetMask);
     }

@@ -239,9 +239,7 @@ public final class Replica {
         }
         deleteIfDiscarded();
         if (!state.isInMemory()) {
-            long start = fibers.now();
             readDisk(this::loadFromDisk);
-            loadMillis = fibers.now() - start;
         }
     }
 
@@ -268,9 +266,11 @@ public final class Replica {
     }
 
     private void loadFromDisk() {
+        long start = fibers.now();
         MemoryCopy copy = newCopy();
         try {
             disk.loadInto(copy);
+            loadMillis = fibers.now() - start;
             moveTo(LOADED, copy);
         } finally {
             if (state != LOADED) {

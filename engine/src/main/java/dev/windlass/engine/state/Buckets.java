@@ -16,6 +16,9 @@ final class Buckets implements AutoCloseable {
     /** As many cache misses as are worth overlapping. */
     static final int PREFETCH_ROWS = 128;
 
+    /** Sorting this share of the rows at a time takes 1.5 bytes of heap for each row of the table. */
+    private static final int SWEEPS = 8;
+
     private final PagedRows rows;
     private final PageArray entries;
     private final int count;
@@ -23,6 +26,9 @@ final class Buckets implements AutoCloseable {
     private final int slotMask;
     private final int[] prefetched = new int[PREFETCH_ROWS];
     private int indexed;
+
+    /** The rows before this slot may probe past later ones among themselves, so taking any out means entering the rest again. */
+    private int unordered;
 
     private Buckets(PagePool pool, PagedRows rows, int count) {
         this.rows = rows;
@@ -76,17 +82,87 @@ final class Buckets implements AutoCloseable {
             }
             for (int row = 0; row < rowsNow; row++) {
                 long key = rows.get(indexed, 0);
-                int bucket = home(hash(key));
-                while (entries.getInt(bucket) != 0) {
-                    bucket = after(bucket);
-                }
-                addAt(bucket, key);
+                addAt(firstFreeFrom(home(hash(key))), key);
             }
         }
     }
 
+    /**
+     * Enters rows into empty buckets, several times faster than {@link #addUpTo}. It sorts a share of them by their page of buckets, and
+     * then fills one page at a time, in the heap. So they do not enter in the order of their slots.
+     */
+    void addSorted(int end) {
+        int pageShift = Integer.numberOfTrailingZeros(entries.pageBytes() / Integer.BYTES);
+        int[] page = new int[1 << pageShift];
+        int[] hashes = new int[Math.ceilDiv(end, SWEEPS)];
+        long[] sorted = new long[hashes.length];
+        while (indexed < end) {
+            int rowsNow = Math.min(hashes.length, end - indexed);
+            int[] ends = sortByPage(rowsNow, pageShift, hashes, sorted);
+            for (int number = 0; number < ends.length; number++) {
+                fillPage(number << pageShift, page, sorted, number == 0 ? 0 : ends[number - 1], ends[number]);
+            }
+            indexed += rowsNow;
+        }
+        unordered = end;
+    }
+
+    /** Returns where each page's rows end in {@code sorted}, which gets a row's home in the upper half and its entry in the lower. */
+    private int[] sortByPage(int rowsNow, int pageShift, int[] hashes, long[] sorted) {
+        int[] next = new int[((count - 1) >>> pageShift) + 1];
+        for (int row = 0; row < rowsNow; row++) {
+            hashes[row] = hash(rows.get(indexed + row, 0));
+            next[home(hashes[row]) >>> pageShift]++;
+        }
+        for (int page = 0, start = 0; page < next.length; page++) {
+            start += next[page];
+            next[page] = start - next[page];
+        }
+        for (int row = 0; row < rowsNow; row++) {
+            int home = home(hashes[row]);
+            int entry = (hashes[row] << slotBits) | (indexed + row + 1);
+            sorted[next[home >>> pageShift]++] = ((long) home << Integer.SIZE) | Integer.toUnsignedLong(entry);
+        }
+        return next;
+    }
+
+    private void fillPage(int firstBucket, int[] page, long[] sorted, int from, int to) {
+        int size = Math.min(page.length, count - firstBucket);
+        int leftOver = from;
+        entries.getInts(firstBucket, page);
+        for (int at = from; at < to; at++) {
+            int place = (int) (sorted[at] >>> Integer.SIZE) - firstBucket;
+            while (place < size && page[place] != 0) {
+                place++;
+            }
+            if (place < size) {
+                page[place] = (int) sorted[at];
+            } else {
+                sorted[leftOver++] = sorted[at];
+            }
+        }
+        entries.setInts(firstBucket, page);
+        for (int at = from; at < leftOver; at++) {
+            entries.setInt(firstFreeFrom(firstBucket + size - 1), (int) sorted[at]);
+        }
+    }
+
+    private int firstFreeFrom(int start) {
+        int bucket = start;
+        while (entries.getInt(bucket) != 0) {
+            bucket = after(bucket);
+        }
+        return bucket;
+    }
+
     /** Takes out the rows from a slot on. */
     void truncate(int newSize) {
+        if (newSize < unordered) {
+            entries.close();
+            entries.reserve((long) count * Integer.BYTES);
+            indexed = 0;
+            addSorted(newSize);
+        }
         for (; indexed > newSize; indexed--) {
             int bucket = home(hash(rows.get(indexed - 1, 0)));
             while (slotIn(entries.getInt(bucket)) != indexed - 1) {

@@ -208,8 +208,11 @@ public final class CarriedState implements AutoCloseable {
     /** Ends that. It takes some tenths of a second for ten million rows. */
     public synchronized void buildIndexes() {
         requireUsable();
-        catchUpIndexes();
-        indexed = true;
+        if (!indexed) {
+            tables.values().forEach(table -> table.index.build());
+            windowTables.catchUpIndexes();
+            indexed = true;
+        }
     }
 
     /** Any thread may call this. */

@@ -76,6 +76,15 @@ final class KeyIndex implements AutoCloseable {
         }
     }
 
+    /** Enters the rows of a table that has been filled without its index. None may have been entered. */
+    void build() {
+        if (rows.size() >= rowsAt(LOAD_TO_GROW, buckets.count())) {
+            switchTo(largerFor(rows.size()));
+        }
+        buckets.addSorted(rows.size());
+        catchUp();
+    }
+
     /** Drops all but the first rows. */
     void truncate(int newSize) {
         buckets.truncate(newSize);
@@ -115,7 +124,7 @@ final class KeyIndex implements AutoCloseable {
 
     /**
      * Enters the rows that have been added behind its back, and takes the growth as far as it must be by now to end before the buckets
-     * are full. Entering many at once costs a third as much as growing with them.
+     * are full.
      */
     void catchUp() {
         int size = rows.size();

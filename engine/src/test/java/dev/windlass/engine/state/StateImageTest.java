@@ -66,15 +66,25 @@ class StateImageTest {
         assertThat(pool.usedBytes()).isZero();
     }
 
-    @Test
-    void aPassIsRolledBackAloneAndTheEarlierOnesStay() {
+    /** An index that is built at one go has not seen its rows in order. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPassIsRolledBackAloneAndTheEarlierOnesStay(boolean replayed) {
         SplittableRandom random = new SplittableRandom(1);
         List<List<String>> afterPass = new ArrayList<>();
-        for (int pass = 0; pass < 5; pass++) {
+        List<WindowChanges> changes = new ArrayList<>();
+        for (int pass = 0; pass < 50; pass++) {
             writePass(0, pass, random);
             afterPass.add(read(state, 0));
+            changes.add(state.changes());
         }
-        for (int pass = 3; pass >= 0; pass--) {
+        if (replayed) {
+            state = new CarriedState(JOB, 0, 1, pool, new MemoryFolder());
+            state.deferIndexes();
+            IntStream.range(0, changes.size()).forEach(pass -> state.apply(changes.get(pass), pass));
+            state.buildIndexes();
+        }
+        for (int pass = 48; pass >= 0; pass--) {
             assertThat(state.rollBackTo(Version.afterPass(0, pass))).isTrue();
             assertThat(read(state, 0)).isEqualTo(afterPass.get(pass));
         }
