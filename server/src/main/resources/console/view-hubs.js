@@ -6,9 +6,9 @@ import { exportButton } from './csv.js';
 import { count } from './format.js';
 import { changeList } from './list-change.js';
 import { knownStatus } from './status.js';
-import { accountMeantBy, ID_RULE } from './typed-id.js';
+import { accountMeantBy, ID_RULE, unpadded } from './typed-id.js';
 import {
-  accountLink, badge, button, card, columns, form, heading, idInput, later, note, rule, table, toast,
+  accountLink, badge, button, card, columns, form, heading, id, idInput, later, note, rule, table, toast,
 } from './widgets.js';
 
 export const title = 'Hubs';
@@ -18,22 +18,23 @@ export const worksWithoutWindow = true;
 const SHOWN_ACCOUNTS = 100;
 
 export async function render({ api, summary }) {
-  const [{ accounts: denied }, { user }] = await Promise.all([api.get('v1/deny-list'), knownStatus(api)]);
+  const [list, { user }] = await Promise.all([api.get('v1/deny-list'), knownStatus(api)]);
   // The deny-list belongs to the present, whichever window the view reads.
-  const deniedRows = await api.lookUp(denied);
+  const deniedRows = await api.lookUp(list.accounts);
   return [
     heading(title),
-    columns('even', busiestCard(api, summary?.window, denied, user), denyListCard(deniedRows, user)),
+    columns('even', busiestCard(api, summary?.window, list, user), denyListCard(deniedRows, list, user)),
   ];
 }
 
-function busiestCard(api, window, denied, user) {
+function busiestCard(api, window, { accounts: denied, prefixes }, user) {
   const top = { name: 'busiest', title: 'Busiest accounts', hint: 'One shared test card can join every ring' };
   if (window === undefined) {
     return card(top, note('No window is published yet.'));
   }
+  const isDenied = (account) => denied.includes(account) || prefixes.some((prefix) => account.startsWith(prefix));
   const offer = ({ account }) =>
-    (denied.includes(account) ? badge('bad', 'denied') : user.is_admin && button('Deny', () => deny({ account })));
+    (isDenied(account) ? badge('bad', 'denied') : user.is_admin && button('Deny', () => deny({ account })));
   const busiest = api.get(`v1/windows/${window}/busiest`, { limit: SHOWN_ACCOUNTS });
   const busiestTable = ({ accounts, links: total }) => table([
     { title: 'Account', cell: (row) => accountLink(row.account) },
@@ -46,30 +47,41 @@ function busiestCard(api, window, denied, user) {
   return card({ ...top, actions }, later('Counting the links…', busiest.then(busiestTable)));
 }
 
-function denyListCard(rows, user) {
+function denyListCard(accounts, { prefixes, denied }, user) {
   const add = async ({ account }) => deny(await accountMeantBy(new Api(), account));
-  const allow = ({ account }) => user.is_admin && button('Allow', () => change('remove', account, 'allowed'));
+  const keyOf = ({ account, prefix }) => JSON.stringify([account, prefix]);
+  const counts = new Map(denied.map((entry) => [keyOf(entry), entry.links]));
+  const allow = (entry) => user.is_admin && button('Allow', () => change('remove', entry, 'allowed'));
   return card({ name: 'deny-list', title: 'Deny-list', hint: 'Applies from now on. Published windows never change.' },
     user.is_admin
-      ? form('Add', add, idInput('account', 'Account'), rule(ID_RULE, ' It need not have been seen yet.'))
+      ? [form('Add', add, idInput('account', 'Account'), rule(ID_RULE, ' It need not have been seen yet.')),
+        form('Add prefix', denyPrefix, idInput('prefix', 'Prefix'), rule('Denies every id that starts so, as ip:10. does.'))]
       : note('Only a token with the role admin can change this list.'),
     table([
-      { title: 'Account', cell: ({ account }) => accountLink(account) },
+      { title: 'Account', cell: ({ account, prefix }) => (prefix === undefined ? accountLink(account) : ['Starts with ', id(prefix)]) },
       { title: '', cell: ({ label }) => label === null && 'not seen yet' },
+      { title: 'Links denied', numeric: true, cell: (entry) => count(counts.get(keyOf(entry)) ?? 0) },
       { title: '', numeric: true, cell: allow },
-    ], rows, 'No account is denied.'));
+    ], [...prefixes.map((prefix) => ({ prefix })), ...accounts], 'No account is denied.'));
 }
 
 async function deny({ account, label }) {
   const doubt = label === null ? '\n\nNo link names it yet, so check its spelling.' : '';
   if (confirm(`Reject every new link that names “${account}”? They cannot be brought back.${doubt}`)) {
-    await change('add', account, 'denied');
+    await change('add', { account }, 'denied');
   }
 }
 
-async function change(how, account, outcome) {
+async function denyPrefix({ prefix: typed }) {
+  const prefix = unpadded(typed);
+  if (confirm(`Reject every new link of every account whose id starts with “${prefix}”? They cannot be brought back.`)) {
+    await change('add', { prefix }, 'denied');
+  }
+}
+
+async function change(how, { account, prefix }, outcome) {
   toast('Waiting until every node knows. This takes a few seconds.');
-  await changeList('POST', `v1/deny-list/${how}`, [account]);
-  toast(`${account} is ${outcome} from now on.`);
+  await changeList('POST', `v1/deny-list/${how}`, prefix === undefined ? { accounts: [account] } : { prefixes: [prefix] });
+  toast(`${account ?? `The prefix ${prefix}`} is ${outcome} from now on.`);
   reloadIfIn('hubs');
 }

@@ -66,7 +66,7 @@ async function renderOne(context) {
 
   async function remove(account) {
     if (confirm(`Stop watching “${account}” on the list ${name}? Its changes so far stay listed.`)) {
-      await changeList('POST', `${path}/remove`, [account]);
+      await changeList('POST', `${path}/remove`, { accounts: [account] });
       reloadIfIn('watchlists');
     }
   }
@@ -109,7 +109,7 @@ async function renderOne(context) {
 
 async function watch(name, text) {
   const { account } = await accountMeantBy(new Api(), text);
-  await changeList('POST', `${pathOf(name)}/add`, [account]);
+  await changeList('POST', `${pathOf(name)}/add`, { accounts: [account] });
 }
 
 function goIfStillHere(address) {

@@ -24,13 +24,18 @@ public final class BackupClient {
 
     /** Describes a kept window, or else the latest. */
     public byte[] describe(@Nullable Long window) {
-        return transport.bytes(Call.get("/v1/backup").with("window", window));
+        return transport.bytes(Call.get("/v1/backup").with("window", window).taking(CALL_TIME));
     }
 
     public byte[] page(long window, int partition, long position) {
         return transport.bytes(Call.get("/v1/backup/partitions/" + partition)
                 .with("window", window)
                 .with("position", position));
+    }
+
+    /** Returns one of the lists that a description names under {@code saved_watchlists}. */
+    public byte[] watchlist(String name) {
+        return transport.bytes(Call.get("/v1/backup/watchlists/" + Call.escape(name)));
     }
 
     /** Tells whether a restore has begun and not ended. Any role may ask. */
@@ -53,6 +58,10 @@ public final class BackupClient {
         return transport
                 .json(post("/v1/restore/pages", backup, "application/octet-stream", page), Wanted.class)
                 .position();
+    }
+
+    public void loadWatchlist(long backup, byte[] watchlist) {
+        transport.json(post("/v1/restore/watchlists", backup, "application/octet-stream", watchlist), Object.class);
     }
 
     /** Publishes the backup's window. */

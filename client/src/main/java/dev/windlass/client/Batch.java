@@ -33,8 +33,13 @@ public final class Batch {
     private final String contentType;
     private final byte[] body;
     private final @Nullable Long untilTime;
+    private final boolean countsDenied;
 
     private Batch(String key, String contentType, byte[] body, @Nullable Long untilTime) {
+        this(key, contentType, body, untilTime, false);
+    }
+
+    private Batch(String key, String contentType, byte[] body, @Nullable Long untilTime, boolean countsDenied) {
         if (!key.matches("[!-~]{1,128}")) {
             throw new IllegalArgumentException("A key is 1 to 128 printable ASCII characters, with no space");
         }
@@ -42,6 +47,7 @@ public final class Batch {
         this.contentType = contentType;
         this.body = body;
         this.untilTime = untilTime;
+        this.countsDenied = countsDenied;
     }
 
     /** Encodes links. Equal lists give equal bytes, so a batch can be built again after a crash. */
@@ -125,7 +131,12 @@ public final class Batch {
      * manual clock, and lets a backfill send many sparse windows at once.
      */
     public Batch acceptedUntil(long time) {
-        return new Batch(key, contentType, body, time);
+        return new Batch(key, contentType, body, time, countsDenied);
+    }
+
+    /** Returns the same batch, whose verdict also tells which entries of the deny-list have denied how many of its links. */
+    public Batch countingDenied() {
+        return new Batch(key, contentType, body, untilTime, true);
     }
 
     public String key() {
@@ -139,6 +150,7 @@ public final class Batch {
                         Map.of("Content-Type", contentType, "Idempotency-Key", key),
                         body,
                         Duration.ZERO)
-                .with("until", untilTime);
+                .with("until", untilTime)
+                .with("denied", countsDenied ? "counts" : null);
     }
 }

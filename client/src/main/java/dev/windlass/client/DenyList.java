@@ -3,11 +3,14 @@ package dev.windlass.client;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 
-/** The accounts whose links get the verdict {@code denied}. A change takes about six seconds, however large it is. */
+/** The accounts and prefixes whose links get the verdict {@code denied}. A change takes about six seconds, however large it is. */
 public final class DenyList {
     private static final String PATH = "/v1/deny-list";
     private static final Duration CHANGE_TIME = Duration.ofSeconds(7);
+
+    private record Listed(List<String> prefixes, List<DeniedLinks> denied) {}
 
     private final Transport transport;
 
@@ -27,6 +30,30 @@ public final class DenyList {
     /** Returns the whole list, once no node denies a new batch's links because of these accounts. */
     public List<String> remove(Collection<String> accounts) {
         return change("/remove", accounts);
+    }
+
+    public List<String> prefixes() {
+        return transport.json(Call.get(PATH), Listed.class).prefixes();
+    }
+
+    /** Like {@link #add}, for every account whose id starts with one of these. Returns all prefixes. */
+    public List<String> addPrefixes(Collection<String> prefixes) {
+        return changePrefixes("/add", prefixes);
+    }
+
+    /** Like {@link #remove}. Returns the prefixes that are left. */
+    public List<String> removePrefixes(Collection<String> prefixes) {
+        return changePrefixes("/remove", prefixes);
+    }
+
+    /** Returns the entries that have denied any links since they were added. The counts may be some seconds old. */
+    public List<DeniedLinks> denied() {
+        return transport.json(Call.get(PATH), Listed.class).denied();
+    }
+
+    private List<String> changePrefixes(String action, Collection<String> prefixes) {
+        Call call = Call.postJson(PATH + action, Map.of("prefixes", List.copyOf(prefixes)));
+        return transport.json(call.taking(CHANGE_TIME), Listed.class).prefixes();
     }
 
     private List<String> change(String action, Collection<String> accounts) {

@@ -1,13 +1,24 @@
 package dev.windlass.client;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What became of a batch, for good. An accepted link is durable and will be in its own window exactly once. A rejected
  * link is in no window.
+ *
+ * @param denied the denied links by the entry that denied them, if the batch {@linkplain Batch#countingDenied asked} for that
  */
-public record Verdict(int accepted, List<Rejection> rejected) {
+public record Verdict(int accepted, List<Rejection> rejected, List<DeniedLinks> denied) {
+    public Verdict {
+        denied = Objects.requireNonNullElse(denied, List.of());
+    }
+
+    public Verdict(int accepted, List<Rejection> rejected) {
+        this(accepted, rejected, List.of());
+    }
+
     /**
      * Why one link was rejected.
      *

@@ -169,7 +169,7 @@ public final class WindlassClient implements AutoCloseable {
         return new Watchlist(transport, name);
     }
 
-    /** Returns the name and size of every watchlist. */
+    /** Returns the name, size and owner of every watchlist. */
     public List<Watchlist.Summary> watchlists() {
         return Watchlist.all(transport);
     }

@@ -36,7 +36,17 @@ class BackupIT {
             IntStream.range(0, 3).forEach(window -> publish(five, window, ""));
             five.ask(0, node -> node.post("/v1/watchlists/cards/add", accounts("7", "card:7")))
                     .text();
-            five.ask(0, node -> node.post("/v1/deny-list/add", accounts("card:test")))
+            // Too large for the backup's description.
+            String large = Caller.toJson(Map.of(
+                    "accounts",
+                    IntStream.range(0, 10_000)
+                            .mapToObj(id -> "x".repeat(120) + id)
+                            .toList()));
+            five.ask(0, node -> node.post("/v1/watchlists/large/add", large)).text();
+            five.ask(
+                            0,
+                            node -> node.post(
+                                    "/v1/deny-list/add", "{\"accounts\": [\"card:test\"], \"prefixes\": [\"ip:10.\"]}"))
                     .text();
             Launch backup = windlass(five, "backup", backup(), "--window", 1, "--parallel", 1);
             RunningCluster.await("a first partition", () -> Files.exists(backup().resolve("partition-00000.pages")));
@@ -198,6 +208,8 @@ class BackupIT {
                         answers.add(cluster.get(0, path + "window=" + window).text()));
         answers.add(cluster.get(0, "/v1/deny-list").text());
         answers.add(cluster.get(0, "/v1/watchlists/cards").text());
+        answers.add(cluster.get(0, "/v1/watchlists").text());
+        answers.add(cluster.get(0, "/v1/watchlists/large").response().body());
         return answers;
     }
 

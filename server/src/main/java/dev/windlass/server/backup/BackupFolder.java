@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 
 /** The files of one backup. The list of checksums is written last, and without it the others are no backup. */
 public record BackupFolder(Path root) {
@@ -25,7 +26,8 @@ public record BackupFolder(Path root) {
     public record Verified(Description description, long id) {}
 
     /** Writes a backup into a folder that is new or empty, and returns once it is durable. */
-    public void write(Description description, Source source, Partitions partitions)
+    public void write(
+            Description description, Source source, Function<String, byte[]> watchlists, Partitions partitions)
             throws IOException, InterruptedException {
         if (!Files.exists(root)) {
             DurableFiles.createDirectories(root);
@@ -37,6 +39,11 @@ public record BackupFolder(Path root) {
         Files.write(root.resolve(DESCRIPTION), json, StandardOpenOption.CREATE_NEW);
         SortedMap<String, String> sums = new ConcurrentSkipListMap<>();
         sums.put(DESCRIPTION, Checksums.of(json));
+        for (int list = 0; list < description.savedWatchlists().size(); list++) {
+            byte[] saved = watchlists.apply(description.savedWatchlists().get(list));
+            Files.write(root.resolve(nameOfWatchlist(list)), saved, StandardOpenOption.CREATE_NEW);
+            sums.put(nameOfWatchlist(list), Checksums.of(saved));
+        }
         partitions.forEach(description, partition -> {
             PageFile file = pages(partition);
             sums.put(nameOf(partition), file.write(position -> source.page(partition, position)));
@@ -67,6 +74,9 @@ public record BackupFolder(Path root) {
         }
         Checksums sums = Checksums.parse(Files.readAllBytes(root.resolve(CHECKSUMS)));
         require(sums, DESCRIPTION, Checksums.of(Files.readAllBytes(root.resolve(DESCRIPTION))));
+        for (int list = 0; list < description.savedWatchlists().size(); list++) {
+            require(sums, nameOfWatchlist(list), Checksums.of(watchlist(list)));
+        }
         partitions.forEach(
                 description,
                 partition -> require(sums, nameOf(partition), pages(partition).check()));
@@ -75,6 +85,11 @@ public record BackupFolder(Path root) {
 
     public PageFile pages(int partition) {
         return new PageFile(root.resolve(nameOf(partition)));
+    }
+
+    /** Reads a watchlist by its place among the description's. */
+    public byte[] watchlist(int list) throws IOException {
+        return Files.readAllBytes(root.resolve(nameOfWatchlist(list)));
     }
 
     private void require(Checksums sums, String name, String actual) {
@@ -86,6 +101,11 @@ public record BackupFolder(Path root) {
             throw new CommandFailure(
                     root.resolve(name) + " does not match " + CHECKSUMS + ": it is damaged, or from another backup");
         }
+    }
+
+    /** Not by the list's name, since some file systems take two names that differ in case for one. */
+    private static String nameOfWatchlist(int list) {
+        return String.format(Locale.ROOT, "watchlist-%04d.bin", list);
     }
 
     private static String nameOf(int partition) {

@@ -5,7 +5,7 @@ import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.server.jobs.JobSpec;
-import dev.windlass.server.lists.Watchlists;
+import dev.windlass.server.lists.WatchlistIndex;
 import dev.windlass.server.text.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,9 +18,11 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * All of a backup but its partitions' pages. The names of the components are part of the stored form.
+ * All of a backup but its partitions' pages and its watchlists' files. The names of the components are part of the stored form.
  *
  * @param format the version of the whole backup
+ * @param watchlists as many as fit in 900,000 bytes
+ * @param savedWatchlists the names of the others, each of which has a file
  */
 public record Description(
         int format,
@@ -30,8 +32,10 @@ public record Description(
         Shape shape,
         Commit commit,
         List<String> denyList,
-        List<Watchlists.Watchlist> watchlists,
-        List<Watchlists.Owner> watchlistOwners) {
+        List<String> denyPrefixes,
+        List<WatchlistIndex.Inline> watchlists,
+        List<WatchlistIndex.Owner> watchlistOwners,
+        List<String> savedWatchlists) {
     public static final int FORMAT = 3;
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
@@ -59,6 +63,8 @@ public record Description(
             }
             if (format < 3) {
                 tree.withObjectProperty("commit").put("retry_wait_millis", 0);
+                tree.withArrayProperty("deny_prefixes");
+                tree.withArrayProperty("saved_watchlists");
             }
             return MAPPER.treeToValue(tree, Description.class);
         } catch (JacksonException e) {

@@ -1,6 +1,5 @@
 package dev.windlass.server.endpoints;
 
-import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.protocol.Shape;
@@ -10,14 +9,15 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Json;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.lists.DenyList;
+import dev.windlass.server.lists.WatchlistIndex;
 import dev.windlass.server.lists.Watchlists;
+import dev.windlass.server.text.Excerpts;
 import dev.windlass.server.text.Numbers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Hands out the parts of a backup, and takes them in again. Every call is safe to repeat. */
 record BackupParts(Backend backend) {
@@ -33,13 +33,18 @@ record BackupParts(Backend backend) {
     /** The rows of a page, their stored form, and the reply's buffer. */
     private static final int BYTES_PER_PAGE_READ = 12 << 20;
 
+    /** The deny-list and the record of all watchlists, each of up to 900,000 bytes, as text. */
+    private static final int DESCRIPTION_BYTES = 8 << 20;
+
     record Wanted(long position) {}
 
     void describe(Call call, Reply reply) throws IOException {
-        call.room().take(Watching.BYTES_PER_CHANGE);
+        call.room().take(DESCRIPTION_BYTES);
         Head head = backend.backups().head(backend.windowFor(call));
         boolean hasLists = backend.job().components().isPresent();
-        Watchlists.All watchlists = hasLists ? backend.services().watchlists().read() : Watchlists.All.NONE;
+        WatchlistIndex watchlists =
+                hasLists ? backend.services().watchlists().withListsInside(call.room()::expect) : WatchlistIndex.EMPTY;
+        DenyList.Entries denied = hasLists ? backend.services().denyList().entries() : DenyList.Entries.NONE;
         Description description = new Description(
                 Description.FORMAT,
                 backend.job().name(),
@@ -47,9 +52,14 @@ record BackupParts(Backend backend) {
                 backend.settings().grace().toMillis(),
                 head.shape(),
                 head.commit(),
-                hasLists ? backend.services().denyList().accounts() : List.of(),
+                denied.accounts(),
+                denied.prefixes(),
                 watchlists.lists(),
-                watchlists.owners());
+                watchlists.owners(),
+                watchlists.inLedgers().stream()
+                        .map(WatchlistIndex.InLedger::name)
+                        .sorted()
+                        .toList());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 
@@ -67,20 +77,26 @@ record BackupParts(Backend backend) {
         reply.stream("application/octet-stream").write(bytes);
     }
 
+    void watchlist(Call call, Reply reply) throws IOException {
+        String name = call.argument(Watchlists::checkName);
+        byte[] saved = backend.services().watchlists().save(name, call.room()::expect);
+        reply.stream("application/octet-stream").write(saved);
+    }
+
     /** The lists are stored now, while the cluster takes no links, so that none slips past the deny-list. */
     void beginRestore(Call call, Reply reply) throws InterruptedException {
         Description description = description(call);
         requireFit(description);
-        var watchlists = new Watchlists.All(description.watchlists(), description.watchlistOwners());
-        Set<AccountId> denied = Problem.onBadInput(() -> {
-            Watchlists.check(watchlists);
-            return description.denyList().stream().map(AccountId::parse).collect(Collectors.toSet());
+        var watchlists = new WatchlistIndex(description.watchlists(), description.watchlistOwners(), List.of(), 0);
+        DenyList.Entries denied = Problem.onBadInput(() -> {
+            watchlists.check();
+            return new DenyList.Entries(description.denyList(), description.denyPrefixes()).checked();
         });
         backend.backups().beginRestore(backupId(call), description.head());
         if (!description.watchlists().isEmpty()) {
-            backend.services().watchlists().putAll(watchlists);
+            backend.services().watchlists().restore(watchlists);
         }
-        if (!denied.isEmpty()) {
+        if (!denied.equals(DenyList.Entries.NONE)) {
             var _ = backend.services().denyList().add(denied);
         }
         reply.json(Map.of("window", description.window()));
@@ -100,8 +116,27 @@ record BackupParts(Backend backend) {
         reply.json(new Wanted(backend.backups().load(backupId(call), page)));
     }
 
+    void loadWatchlist(Call call, Reply reply) {
+        byte[] body = call.body();
+        // This refuses unless a restore of that backup has begun.
+        var _ = backend.backups().wanted(backupId(call), 0);
+        reply.json(Map.of(
+                "name", Problem.onBadInput(() -> backend.services().watchlists().restore(body, call.room()::expect))));
+    }
+
     void finishRestore(Call call, Reply reply) {
         Description description = description(call);
+        if (backend.isRestoring() && !description.savedWatchlists().isEmpty()) {
+            WatchlistIndex stored = backend.services().watchlists().index();
+            for (String name : description.savedWatchlists()) {
+                if (stored.find(name).isEmpty()) {
+                    throw new Problem(
+                            409,
+                            "The watchlist " + Excerpts.quote(name)
+                                    + " is not restored yet. Send it to /v1/restore/watchlists, or leave it out of the description");
+                }
+            }
+        }
         backend.backups().finishRestore(backupId(call), description.head());
         reply.json(Map.of("window", description.window()));
     }

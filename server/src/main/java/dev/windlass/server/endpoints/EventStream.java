@@ -10,8 +10,12 @@ import dev.windlass.server.http.Reply;
 import dev.windlass.server.text.Numbers;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A stream of server-sent events whose ids are windows, in order. */
 final class EventStream {
@@ -78,6 +82,15 @@ final class EventStream {
         send("id: " + window + "\ndata: " + Json.toText(data));
     }
 
+    /** Sends an object of the window and one list, which is never in memory as a whole. */
+    void event(long window, String listName, Iterator<?> items) throws IOException {
+        write("id: " + window + "\ndata: {\"window\":" + window + ",\"" + listName + "\":[");
+        while (items.hasNext()) {
+            write(Json.toText(items.next()) + (items.hasNext() ? "," : ""));
+        }
+        send("]}");
+    }
+
     void gap(long from, long to) throws IOException {
         send("event: gap\nid: " + to + "\ndata: " + Json.toText(new Gap(from, to)));
     }
@@ -87,12 +100,29 @@ final class EventStream {
         send("id: " + window);
     }
 
+    /** Waits for as long as it takes, or until the reader has left. */
+    void keepAliveUntil(CompletableFuture<Void> done) {
+        while (!done.thenApply(_ -> true)
+                .completeOnTimeout(false, KEEP_ALIVE.toMillis(), TimeUnit.MILLISECONDS)
+                .join()) {
+            try {
+                comment("waiting for memory");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
     void comment(String text) throws IOException {
         send(": " + text);
     }
 
     private void send(String block) throws IOException {
-        out.write((block + "\n\n").getBytes(UTF_8));
+        write(block + "\n\n");
         out.flush();
+    }
+
+    private void write(String text) throws IOException {
+        out.write(text.getBytes(UTF_8));
     }
 }

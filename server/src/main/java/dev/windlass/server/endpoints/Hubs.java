@@ -13,15 +13,13 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 
-/** Finds the accounts that glue everything together, and keeps their links out. */
+/** Finds the accounts that glue everything together. */
 final class Hubs {
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1_000;
     private static final int REMEMBERED_WINDOWS = 16;
 
     record Busiest(long window, long links, List<LinkCounter.Count> accounts) {}
-
-    record Denied(List<String> accounts) {}
 
     private final Backend backend;
 
@@ -44,18 +42,6 @@ final class Hubs {
                 window,
                 links,
                 busiestOf(call, window, links).stream().limit(limit).toList()));
-    }
-
-    void denyList(Call call, Reply reply) {
-        reply.json(new Denied(backend.services().denyList().accounts()));
-    }
-
-    void deny(Call call, Reply reply) throws InterruptedException {
-        reply.json(new Denied(backend.services().denyList().add(Watching.accountsToChange(call))));
-    }
-
-    void allow(Call call, Reply reply) throws InterruptedException {
-        reply.json(new Denied(backend.services().denyList().remove(Watching.accountsToChange(call))));
     }
 
     /** A node counts one window at a time, which bounds the memory, scratch space and cores that counting takes. */

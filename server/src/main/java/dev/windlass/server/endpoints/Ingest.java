@@ -67,6 +67,7 @@ record Ingest(Backend backend) {
                 .orElseGet(() -> UUID.randomUUID().toString());
         // A link in microseconds would let a watermark in microseconds through.
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
+        boolean countsDenied = call.parameter("denied", Ingest::checkCounts).isPresent();
         Engine engine = backend.engine();
 
         Received received = receive(call, encoding, decoder);
@@ -81,12 +82,22 @@ record Ingest(Backend backend) {
             throw new Problem(422, READ_OTHERWISE);
         }
         // The verdict may be that of an earlier request with this key, which met another list.
-        BitSet denied = Arrays.equals(verdict.note(), now.note())
-                ? now.denied()
-                : AccountFilter.fromNote(verdict.note()).apply(batch.rows()).denied();
+        AccountFilter.Outcome denial = Arrays.equals(verdict.note(), now.note())
+                ? now
+                : AccountFilter.fromNote(verdict.note()).apply(batch.rows());
+        if (!denial.counts().isEmpty()) {
+            backend.services().deniedCounts().add(denial.counts());
+        }
 
         reply.header(KEY_HEADER, key);
-        reply.writeJson(json -> writeVerdicts(batch, denied, verdict, json));
+        reply.writeJson(json -> {
+            json.writeStartObject();
+            writeVerdicts(batch, denial.denied(), verdict, json);
+            if (countsDenied) {
+                json.writePOJOProperty("denied", denial.counts());
+            }
+            json.writeEndObject();
+        });
     }
 
     /** The body is garbage once this has returned. */
@@ -121,11 +132,11 @@ record Ingest(Backend backend) {
             accepted += verdict.accepts(LinkRows.time(rows, row)) && !denied.get(row) ? 1 : 0;
         }
         backend.metrics().countLinks("accepted", accepted);
-        json.writeStartObject().writeNumberProperty("accepted", accepted).writeArrayPropertyStart("rejected");
+        json.writeNumberProperty("accepted", accepted).writeArrayPropertyStart("rejected");
         if (accepted < batch.size()) {
             writeRejections(batch, denied, verdict, json);
         }
-        json.writeEndArray().writeEndObject();
+        json.writeEndArray();
     }
 
     private void writeRejections(Batch batch, BitSet denied, Verdict verdict, JsonGenerator json) {
@@ -165,6 +176,13 @@ record Ingest(Backend backend) {
             throw new IllegalArgumentException("it has " + key.length() + " bytes, and needs 1 to " + MAX_KEY_BYTES);
         }
         return key;
+    }
+
+    private static String checkCounts(String text) {
+        if (!text.equals("counts")) {
+            throw new IllegalArgumentException("it must be counts");
+        }
+        return text;
     }
 
     private static Encoding encodingOf(Call call, List<Encoding> allowed) {

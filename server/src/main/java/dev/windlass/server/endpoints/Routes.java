@@ -47,7 +47,7 @@ public final class Routes {
         Lane exports = new Lane("exports", MAX_EXPORTS, Use.EXPORTS);
         Lane counts = new Lane("counts of busiest accounts", MAX_COUNTS, Use.EXPORTS);
         Lane lists = new Lane("calls on lists of accounts", MAX_LIST_CALLS, Use.LISTS);
-        Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, Use.WATCHES);
+        Lane watchers = new Lane("streams of watchlists", MAX_WATCHERS, Use.WAITS);
 
         Lane backups = new Lane("calls of backups and restores", MAX_BACKUP_CALLS, Use.EXPORTS);
 
@@ -60,6 +60,7 @@ public final class Routes {
         Jobs jobs = new Jobs(backend);
         Exports export = new Exports(backend);
         Hubs hubs = new Hubs(backend);
+        Denying denying = new Denying(backend);
         Resizing resizing = new Resizing(backend);
         Watching watching = new Watching(backend);
         BackupParts backup = new BackupParts(backend);
@@ -69,7 +70,9 @@ public final class Routes {
                 get("/openapi.json", PUBLIC, pages, Pages::openApi),
                 get("/health", PUBLIC, probes, new Health(backend)::answer),
                 get("/metrics", ANY_ROLE, controls, control::metrics),
-                post("/v1/links", INGEST, writes, ingest::links).taking("until").withBody(),
+                post("/v1/links", INGEST, writes, ingest::links)
+                        .taking("until", "denied")
+                        .withBody(),
                 post("/v1/records", INGEST, writes, ingest::records)
                         .taking("until")
                         .withBody(),
@@ -104,9 +107,9 @@ public final class Routes {
                         .taking("window", "at", "limit"),
                 get("/v1/path", READ, reads, rings::path).taking("window", "at", "from", "to"),
                 get("/v1/windows/{window}/busiest", READ, counts, hubs::busiest).taking("window", "at", "limit"),
-                get("/v1/deny-list", READ, lists, hubs::denyList),
-                post("/v1/deny-list/add", ADMIN, lists, hubs::deny).withBody(),
-                post("/v1/deny-list/remove", ADMIN, lists, hubs::allow).withBody(),
+                get("/v1/deny-list", READ, lists, denying::list),
+                post("/v1/deny-list/add", ADMIN, lists, denying::add).withBody(),
+                post("/v1/deny-list/remove", ADMIN, lists, denying::remove).withBody(),
                 get("/v1/watchlists", READ, lists, watching::all),
                 get("/v1/watchlists/{name}", READ, lists, watching::one),
                 post("/v1/watchlists/{name}/add", OWN_LISTS, lists, watching::add)
@@ -121,12 +124,16 @@ public final class Routes {
                 get("/v1/backup", ADMIN, backups, backup::describe).taking("window", "at"),
                 get("/v1/backup/partitions/{partition}", ADMIN, backups, backup::page)
                         .taking("window", "position"),
+                get("/v1/backup/watchlists/{name}", ADMIN, backups, backup::watchlist),
                 post("/v1/restore", ADMIN, backups, backup::beginRestore)
                         .taking("backup")
                         .withBody(),
                 get("/v1/restore/partitions/{partition}", ADMIN, backups, backup::wanted)
                         .taking("backup"),
                 post("/v1/restore/pages", ADMIN, backups, backup::load)
+                        .taking("backup")
+                        .withBody(),
+                post("/v1/restore/watchlists", ADMIN, backups, backup::loadWatchlist)
                         .taking("backup")
                         .withBody(),
                 post("/v1/restore/finish", ADMIN, backups, backup::finishRestore)

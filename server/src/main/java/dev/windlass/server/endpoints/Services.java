@@ -2,15 +2,19 @@ package dev.windlass.server.endpoints;
 
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.platform.Scratch;
+import dev.windlass.server.lists.DeniedCounts;
 import dev.windlass.server.lists.DenyList;
 import dev.windlass.server.lists.Watchlists;
 
 /** What the calls on links need besides the engine. */
-public record Services(DenyList denyList, Watchlists watchlists, Scratch scratch) {
+public record Services(DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, Scratch scratch) {
     public static Services on(Platform platform) {
+        DenyList denyList = new DenyList(platform.metadata(), DenyList.LEASE);
         return new Services(
-                new DenyList(platform.metadata(), DenyList.LEASE),
-                new Watchlists(platform.metadata()),
+                denyList,
+                new DeniedCounts(platform.metadata(), denyList, () ->
+                        (int) platform.lineup().get().nodes().count()),
+                new Watchlists(platform.metadata(), platform.ledgers()),
                 platform.scratch());
     }
 }

@@ -5,26 +5,36 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.Labels;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.memory.CallMemory;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.lists.WatchedAccounts;
 import dev.windlass.server.lists.Watchlists;
-import dev.windlass.server.lists.Watchlists.Watched;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends an event for each window in which a watched account's ring grew. No event is stored: each follows from looking
  * the accounts up in a window and in the one before, so any node can send it again for as long as both are kept.
+ *
+ * <p>A stream holds its list only while it works on a window, so a waiting one takes next to no memory. All streams wake when a
+ * window is published, and then queue for the memory of that step.
  */
 final class WatchEvents {
-    /** Two lookups, and the event as objects and as text. */
-    private static final int BYTES_PER_ACCOUNT = 4 * Accounts.BYTES_PER_RESULT;
+    private static final int SLICE_ACCOUNTS = 1_024;
 
-    record Event(long window, List<Change> changes) {}
+    /** Two lookups of a slice, with their questions. */
+    private static final int SLICE_BYTES = SLICE_ACCOUNTS * 4 * Accounts.BYTES_PER_RESULT;
+
+    private static final int REPLY_BUFFER_BYTES = 32 << 10;
 
     record Change(
             AccountId account,
@@ -33,13 +43,24 @@ final class WatchEvents {
             @Nullable AccountId previousLabel,
             long previousSize) {}
 
-    /** The windows in which an account is on the list: from one up to, but not including, another. */
-    private record Stay(String account, long from, long until) {}
+    /** Some accounts in a window, and in the one before. */
+    private record Slice(Labels now, Labels before) {
+        /** Rings never split, so one whose size is the same has the same members. */
+        Stream<Change> changes() {
+            return IntStream.range(0, now.sizes().length)
+                    .filter(i -> now.sizes()[i] != before.sizes()[i])
+                    .mapToObj(i -> new Change(
+                            now.accounts().get(i),
+                            now.labels().get(i),
+                            now.sizes()[i],
+                            before.sizes()[i] == 0 ? null : before.labels().get(i),
+                            before.sizes()[i]));
+        }
+    }
 
     private final Backend backend;
     private final Call call;
     private final String name;
-    private int reservedAccounts;
 
     WatchEvents(Backend backend, Call call) {
         this.backend = backend;
@@ -50,7 +71,8 @@ final class WatchEvents {
     void stream(Reply reply) throws IOException, InterruptedException {
         // The start is fixed before the reader sees the headers, so that it misses nothing that it causes afterwards.
         long first = EventStream.askedStart(backend, call).orElseGet(backend::firstUnpublished);
-        var _ = readList();
+        requireList();
+        call.room().take(REPLY_BUFFER_BYTES);
         EventStream events = new EventStream(reply);
         events.progress(first - 1);
         events.follow(first, window -> sendFrom(window, events));
@@ -63,69 +85,71 @@ final class WatchEvents {
         Optional<Long> withInput = backend.engine().nextWithInput(from - 1).map(WindowSummary::window);
         // Read after the search, which passes over expired windows without a word.
         long oldestKept = backend.oldestKept(latest());
-        // Read after the windows, so that it has every account that was added before they were published.
-        List<Stay> watched = readList();
-
-        long firstWatched = watched.stream()
-                .filter(stay -> stay.until() > from)
-                .mapToLong(Stay::from)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        long firstOwed = Math.max(from, firstWatched);
-        if (oldestKept > 0 && firstOwed <= oldestKept) {
-            events.gap(firstOwed, oldestKept);
-            return oldestKept + 1;
+        if (withInput.isEmpty() && (oldestKept <= 0 || from > oldestKept)) {
+            requireList();
+            return awaitNext(Math.max(from, publishedBefore + 1), events);
         }
-        if (from < firstOwed && from <= publishedBefore) {
-            long next = Math.min(firstOwed, publishedBefore + 1);
-            events.progress(next - 1);
-            return next;
-        }
-        if (withInput.isPresent()) {
-            sendChanges(withInput.get(), watched, events);
-            return withInput.get() + 1;
-        }
-        long next = Math.max(from, publishedBefore + 1);
-        events.progress(next - 1);
-        awaitBriefly(next);
-        return next;
-    }
-
-    private void sendChanges(long window, List<Stay> watched, EventStream events) throws IOException {
-        AccountIds accounts = new AccountIds();
-        watched.stream()
-                .filter(stay -> stay.from() <= window && window < stay.until())
-                .map(Stay::account)
-                .distinct()
-                .forEach(account -> accounts.add(AccountId.parse(account)));
-        List<Change> changes = accounts.size() == 0 ? List.of() : changesIn(window, accounts);
-        if (changes.isEmpty()) {
-            events.progress(window);
-        } else {
-            events.event(window, new Event(window, changes));
-        }
-    }
-
-    /** Rings never split, so one whose size is the same has the same members. */
-    private List<Change> changesIn(long window, AccountIds accounts) {
-        Labels now = backend.reader(window).lookup(accounts);
-        Labels before = window == 0
-                ? new Labels(accounts, accounts, new long[accounts.size()])
-                : backend.reader(window - 1).lookup(accounts);
-        List<Change> changes = new ArrayList<>();
-        for (int i = 0; i < accounts.size(); i++) {
-            long previousSize = before.sizes()[i];
-            if (now.sizes()[i] != previousSize) {
-                AccountId previousLabel =
-                        previousSize == 0 ? null : before.labels().get(i);
-                changes.add(
-                        new Change(accounts.get(i), now.labels().get(i), now.sizes()[i], previousLabel, previousSize));
+        try (Reservation room = call.room().account().open(Use.WATCHES)) {
+            // Read after the windows, so that it has every account that was added before they were published.
+            WatchedAccounts watched = readList(room, events);
+            long firstOwed = watched.firstWatchedFrom(from);
+            if (oldestKept > 0 && firstOwed <= oldestKept) {
+                events.gap(firstOwed, oldestKept);
+                return oldestKept + 1;
+            }
+            if (from < firstOwed && from <= publishedBefore) {
+                long next = Math.min(firstOwed, publishedBefore + 1);
+                events.progress(next - 1);
+                return next;
+            }
+            if (withInput.isPresent()) {
+                long window = withInput.get();
+                send(window, changedIn(window, watched.watchedIn(window), room), events);
+                return window + 1;
             }
         }
-        return changes;
+        return awaitNext(Math.max(from, publishedBefore + 1), events);
     }
 
-    private void awaitBriefly(long window) {
+    private List<Slice> changedIn(long window, AccountIds accounts, Reservation room) {
+        CallMemory memory = new CallMemory(room);
+        // The list and its ids stay. The copies that reading it took are free again.
+        memory.take(room.bytes() / 2);
+        List<Slice> changed = new ArrayList<>();
+        ScopedValue.where(CallMemory.CURRENT, memory).run(() -> {
+            for (int start = 0; start < accounts.size(); start += SLICE_ACCOUNTS) {
+                AccountIds some = new AccountIds();
+                for (int i = start; i < Math.min(accounts.size(), start + SLICE_ACCOUNTS); i++) {
+                    some.addFrom(accounts.rows(), i, 0);
+                }
+                Labels now = backend.reader(window).lookup(some);
+                Labels before = window == 0
+                        ? new Labels(some, some, new long[some.size()])
+                        : backend.reader(window - 1).lookup(some);
+                if (!Arrays.equals(now.sizes(), before.sizes())) {
+                    memory.take(bytesOf(now) + bytesOf(before));
+                    changed.add(new Slice(now, before));
+                }
+            }
+        });
+        return changed;
+    }
+
+    private static void send(long window, List<Slice> changed, EventStream events) throws IOException {
+        if (changed.isEmpty()) {
+            events.progress(window);
+        } else {
+            events.event(
+                    window, "changes", changed.stream().flatMap(Slice::changes).iterator());
+        }
+    }
+
+    private static long bytesOf(Labels found) {
+        return found.labels().rows().bytes().length + 3L * Long.BYTES * found.sizes().length;
+    }
+
+    private long awaitNext(long window, EventStream events) throws IOException {
+        events.progress(window - 1);
         try {
             backend.engine().summary(window, EventStream.KEEP_ALIVE);
         } catch (EngineException e) {
@@ -134,25 +158,24 @@ final class WatchEvents {
                 throw e;
             }
         }
+        return window;
     }
 
     private long latest() {
         return backend.engine().latestWindow().orElse(-1);
     }
 
-    private List<Stay> readList() {
-        Watchlists.All all = backend.services().watchlists().read();
-        List<Watched> present =
-                all.find(name).orElseThrow(() -> Watching.unknown(name)).accounts();
-        List<Stay> watched = Stream.concat(
-                        present.stream().map(entry -> new Stay(entry.account(), entry.fromWindow(), Long.MAX_VALUE)),
-                        all.removedFrom(name).stream()
-                                .map(entry -> new Stay(entry.account(), entry.fromWindow(), entry.untilWindow())))
-                .toList();
-        if (watched.size() > reservedAccounts) {
-            call.room().take((long) (watched.size() - reservedAccounts) * BYTES_PER_ACCOUNT);
-            reservedAccounts = watched.size();
-        }
-        return watched;
+    private void requireList() {
+        var _ = backend.services().watchlists().index().find(name).orElseThrow(() -> Watching.unknown(name));
+    }
+
+    /** It makes room for the whole step at once, so that streams do not each get a part and wait for the rest. */
+    private WatchedAccounts readList(Reservation room, EventStream events) {
+        return backend.services()
+                .watchlists()
+                // A small list's slices are small too.
+                .read(name, bytes -> events.keepAliveUntil(room.growWhenFree(bytes + Math.min(SLICE_BYTES, bytes))))
+                .orElseThrow(() -> Watching.unknown(name))
+                .accounts();
     }
 }

@@ -1,14 +1,15 @@
 package dev.windlass.server.endpoints;
 
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.User;
 import dev.windlass.server.links.JsonValues;
+import dev.windlass.server.lists.ListFullException;
+import dev.windlass.server.lists.WatchedAccounts;
 import dev.windlass.server.lists.Watchlists;
-import dev.windlass.server.lists.Watchlists.All;
-import dev.windlass.server.lists.Watchlists.Watched;
 import dev.windlass.server.lists.Watchlists.Watchlist;
 import java.io.IOException;
 import java.util.List;
@@ -18,55 +19,49 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows and edits the watchlists. Every call is safe to repeat. */
 record Watching(Backend backend) {
-    /** All lists are one stored value of up to 900,000 bytes, which a change encodes, sends, and reads back as objects. */
-    static final int BYTES_PER_CHANGE = 8 << 20;
-
     record Overview(List<Entry> watchlists) {}
 
     record Entry(String name, @Nullable String owner, int size) {}
 
-    record Content(String name, @Nullable String owner, List<String> accounts) {
-        static Content of(String name, All all) {
-            Watchlist list = all.find(name).orElseThrow(() -> unknown(name));
-            return new Content(
-                    name,
-                    all.ownerOf(name).orElse(null),
-                    list.accounts().stream().map(Watched::account).toList());
+    record Content(String name, @Nullable String owner, AccountIds accounts) {
+        static Content of(Watchlist list) {
+            return new Content(list.name(), list.owner(), list.accounts().current());
         }
     }
 
     void all(Call call, Reply reply) {
-        All all = watchlists().read();
-        reply.json(new Overview(all.lists().stream()
+        reply.json(new Overview(watchlists().index().entries().stream()
                 .map(list -> new Entry(
-                        list.name(),
-                        all.ownerOf(list.name()).orElse(null),
-                        list.accounts().size()))
+                        list.place().name(), list.owner(), list.place().size()))
                 .toList()));
     }
 
     void one(Call call, Reply reply) {
-        reply.json(Content.of(call.argument(Watchlists::checkName), watchlists().read()));
+        String name = call.argument(Watchlists::checkName);
+        reply.json(Content.of(watchlists().read(name, call.room()::expect).orElseThrow(() -> unknown(name))));
     }
 
     void add(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
-        Set<AccountId> accounts = accountsToChange(call);
-        reply.json(Content.of(name, watchlists().add(call.user(), name, accounts, backend.firstUnpublished())));
+        Set<AccountId> accounts = Accounts.setInBody(call);
+        ListFullException.requireAtMost(WatchedAccounts.MAX_ACCOUNTS, accounts.size(), "A watchlist", "accounts");
+        reply.json(Content.of(
+                watchlists().add(call.user(), name, accounts, backend.firstUnpublished(), call.room()::expect)));
     }
 
     void remove(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
-        Set<AccountId> accounts = accountsToChange(call);
-        reply.json(Content.of(name, watchlists().remove(call.user(), name, accounts, backend.firstUnpublished())));
+        Set<AccountId> accounts = Accounts.setInBody(call);
+        reply.json(Content.of(watchlists()
+                .remove(call.user(), name, accounts, backend.firstUnpublished(), call.room()::expect)
+                .orElseThrow(() -> unknown(name))));
     }
 
     /** The reply names no account, since the role admin alone does not read them. */
     void handOver(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
         String owner = call.jsonField("owner", value -> User.checkName(JsonValues.text("owner", value)));
-        call.room().take(BYTES_PER_CHANGE);
-        if (watchlists().handOver(call.user(), name, owner).find(name).isEmpty()) {
+        if (!watchlists().handOver(call.user(), name, owner)) {
             throw unknown(name);
         }
         reply.json(Map.of("name", name, "owner", owner));
@@ -74,19 +69,12 @@ record Watching(Backend backend) {
 
     void delete(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
-        call.room().take(BYTES_PER_CHANGE);
         watchlists().delete(call.user(), name);
         reply.json(Map.of("name", name));
     }
 
     void events(Call call, Reply reply) throws IOException, InterruptedException {
         new WatchEvents(backend, call).stream(reply);
-    }
-
-    static Set<AccountId> accountsToChange(Call call) {
-        Set<AccountId> accounts = Accounts.setInBody(call);
-        call.room().take(BYTES_PER_CHANGE);
-        return accounts;
     }
 
     private Watchlists watchlists() {

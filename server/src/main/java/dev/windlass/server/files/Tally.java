@@ -15,12 +15,15 @@ public final class Tally {
     /** The exit code of a command that finished, but without some of the file's links. */
     public static final int SOME_REFUSED = 3;
 
+    public static final String DENIED = "denied";
+
     static final String INVALID = "invalid";
     private static final String LATE = "late";
 
     /** A row's place is its line plus this for each file before its own. */
     private static final long PLACES_PER_FILE = 1L << 40;
 
+    private static final int SHOWN_DENIALS = 20;
     private static final long PROGRESS_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final class File {
@@ -39,6 +42,7 @@ public final class Tally {
     private final List<File> files = new ArrayList<>();
     private final Map<String, Long> refusedByReason = new TreeMap<>();
     private boolean severalFiles;
+    private final Map<String, Long> deniedByEntry = new TreeMap<>();
     private long rows;
     private long accepted;
     private long skipped;
@@ -85,6 +89,27 @@ public final class Tally {
             rangeFirst = place;
         }
         rangeLast = place;
+    }
+
+    /** Counts links that an entry of the deny-list has denied. Somebody has asked for that, so their lines are not reported. */
+    public void deny(String entry, long links) {
+        refusedByReason.merge(DENIED, links, Long::sum);
+        deniedByEntry.merge(entry, links, Long::sum);
+    }
+
+    /** Reports the entries that have denied most. */
+    public void sayDenials() {
+        List<Map.Entry<String, Long>> most = deniedByEntry.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .toList();
+        most.stream().limit(SHOWN_DENIALS).forEach(entry -> say(entry.getValue() + " denied by " + entry.getKey()));
+        if (most.size() > SHOWN_DENIALS) {
+            long rest = most.stream()
+                    .skip(SHOWN_DENIALS)
+                    .mapToLong(Map.Entry::getValue)
+                    .sum();
+            say(rest + " denied by " + (most.size() - SHOWN_DENIALS) + " other entries");
+        }
     }
 
     /** Counts a refusal of a row that had been counted as accepted, and whose line is no longer known. */

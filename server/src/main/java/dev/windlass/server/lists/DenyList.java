@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,11 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accounts whose links are refused.
+ * The accounts whose links are refused, each named in full or by a prefix.
  *
  * <p>Ingest uses this node's copy for the length of a <em>lease</em>, counted from just before the copy was read. A
  * change returns one lease after it was stored, when no node can be using an older copy. So nodes need not hear of
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DenyList {
     public static final int MAX_ACCOUNTS = 10_000;
+    public static final int MAX_PREFIXES = 1_000;
 
     /** Less the age at which a copy is renewed, this outlasts the election of a new leader among the voters. */
     public static final Duration LEASE = Duration.ofSeconds(6);
@@ -33,40 +36,49 @@ public final class DenyList {
     /** Allows for one node's monotonic clock running 2% faster than another's. */
     private static final int DRIFT_DIVISOR = 50;
 
-    private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("deny-list", Stored.class, "DenyList");
+    private static final StoredFormat<Entries> FORMAT = new StoredFormat<>("deny-list", Entries.class, "DenyList");
 
-    private record Stored(List<String> accounts) {}
+    /** Part of the stored format. */
+    public record Entries(List<String> accounts, List<String> prefixes) {
+        public static final Entries NONE = new Entries(List.of(), List.of());
 
-    private record Copy(Stored stored, AccountFilter filter, long readAtNanos) {
+        /** Throws {@link IllegalArgumentException} unless each could be an id. An empty prefix would deny every link. */
+        public Entries checked() {
+            Stream.concat(accounts.stream(), prefixes.stream()).forEach(AccountId::parse);
+            return this;
+        }
+    }
+
+    private record Copy(Entries stored, AccountFilter filter, long readAtNanos) {
         boolean isYoungerThan(Duration age) {
             return System.nanoTime() - readAtNanos < age.toNanos();
         }
     }
 
-    private final StoredValue<Stored> value;
+    private final StoredValue<Entries> value;
     private final Duration lease;
     private volatile @Nullable Copy copy;
     private @Nullable CompletableFuture<Copy> renewal;
 
     /** Every node of a cluster must use the same lease. */
     public DenyList(Metadata metadata, Duration lease) {
-        this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, new Stored(List.of()));
+        this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
         this.lease = lease;
     }
 
-    /** Returns the stored list, in the order of ids. */
-    public List<String> accounts() {
-        return value.read().accounts();
+    /** Returns the stored list, with its accounts in the order of ids. */
+    public Entries entries() {
+        return value.read();
     }
 
     /** Returns the new list, once it is in force on every node. */
-    public List<String> add(Set<AccountId> accounts) throws InterruptedException {
-        return change(listed -> listed.addAll(accounts));
+    public Entries add(Entries entries) throws InterruptedException {
+        return change(entries, Set::add);
     }
 
     /** Returns the new list, once it is in force on every node. */
-    public List<String> remove(Set<AccountId> accounts) throws InterruptedException {
-        return change(listed -> listed.removeAll(accounts));
+    public Entries remove(Entries entries) throws InterruptedException {
+        return change(entries, Set::remove);
     }
 
     /**
@@ -91,16 +103,25 @@ public final class DenyList {
         return held.filter();
     }
 
-    private List<String> change(Consumer<Set<AccountId>> edit) throws InterruptedException {
-        Stored changed = value.update(stored -> {
-            Set<AccountId> listed = new TreeSet<>(parse(stored));
-            edit.accept(listed);
-            ListFullException.requireAtMost(MAX_ACCOUNTS, listed.size(), "The deny-list", "accounts");
-            return new Stored(listed.stream().map(AccountId::toString).toList());
+    private Entries change(Entries entries, BiConsumer<Set<String>, String> edit) throws InterruptedException {
+        Entries changed = value.update(stored -> {
+            Set<String> accounts = new HashSet<>(stored.accounts());
+            Set<String> prefixes = new TreeSet<>(stored.prefixes());
+            entries.accounts().forEach(account -> edit.accept(accounts, account));
+            entries.prefixes().forEach(prefix -> edit.accept(prefixes, prefix));
+            ListFullException.requireAtMost(MAX_ACCOUNTS, accounts.size(), "The deny-list", "accounts");
+            ListFullException.requireAtMost(MAX_PREFIXES, prefixes.size(), "The deny-list", "prefixes");
+            return new Entries(
+                    accounts.stream()
+                            .map(AccountId::parse)
+                            .sorted()
+                            .map(AccountId::toString)
+                            .toList(),
+                    List.copyOf(prefixes));
         });
         // Also if nothing changed: this may repeat a call that stored the change a moment ago.
         Thread.sleep(lease.plus(lease.dividedBy(DRIFT_DIVISOR)));
-        return changed.accounts();
+        return changed;
     }
 
     private synchronized CompletableFuture<Copy> renew() {
@@ -112,10 +133,9 @@ public final class DenyList {
 
     private Copy readCopy() {
         long startNanos = System.nanoTime();
-        Stored stored = value.read();
+        Entries stored = value.read();
         Copy last = copy;
-        AccountFilter filter =
-                last != null && last.stored().equals(stored) ? last.filter() : AccountFilter.of(parse(stored));
+        AccountFilter filter = last != null && last.stored().equals(stored) ? last.filter() : AccountFilter.of(stored);
         Copy read = new Copy(stored, filter, startNanos);
         copy = read;
         return read;
@@ -132,9 +152,5 @@ public final class DenyList {
                 throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
             }
         }
-    }
-
-    private static List<AccountId> parse(Stored stored) {
-        return stored.accounts().stream().map(AccountId::parse).toList();
     }
 }

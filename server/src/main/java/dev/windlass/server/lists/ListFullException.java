@@ -6,7 +6,7 @@ public final class ListFullException extends RuntimeException {
         super(message);
     }
 
-    static void requireAtMost(int limit, int needed, String holder, String unit) {
+    public static void requireAtMost(int limit, int needed, String holder, String unit) {
         if (needed > limit) {
             throw new ListFullException(
                     "%s can hold %d %s, and this change would make %d".formatted(holder, limit, unit, needed));

@@ -17,6 +17,7 @@ final class StoredValue<T> {
     private final String key;
     private final StoredFormat<T> format;
     private final Known<T> initial;
+    private final Object updating = new Object();
     private volatile Known<T> known;
 
     StoredValue(Metadata metadata, String key, StoredFormat<T> format, T initial) {
@@ -34,6 +35,13 @@ final class StoredValue<T> {
 
     /** Stores a change, which may be applied several times, and returns the new value. */
     T update(UnaryOperator<T> change) {
+        // One at a time on each node, so that few race, and the node holds one changed copy.
+        synchronized (updating) {
+            return race(change);
+        }
+    }
+
+    private T race(UnaryOperator<T> change) {
         for (int race = 0; race < MAX_LOST_RACES; race++) {
             Known<T> before = fetch();
             T after = change.apply(before.value());

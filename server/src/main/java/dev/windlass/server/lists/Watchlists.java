@@ -1,126 +1,77 @@
 package dev.windlass.server.lists;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.http.User;
+import dev.windlass.server.lists.WatchlistIndex.Entry;
+import dev.windlass.server.lists.WatchlistIndex.InLedger;
+import dev.windlass.server.lists.WatchlistIndex.Inline;
+import dev.windlass.server.lists.WatchlistIndex.Place;
 import dev.windlass.server.text.Excerpts;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Named lists of accounts to watch. All are one stored value, so a change is whole, the limits are exact, and a list
- * cannot change hands between the check of its owner and its change.
+ * Named lists of accounts to watch. Together they may take a gigabyte, which is too much for the voters' memory. So each is in
+ * a ledger, and a call holds only the one that it needs. A change writes a new ledger, and takes effect when the
+ * {@link WatchlistIndex} names that.
+ *
+ * <p>A node that fails in between leaves a ledger unused. A <em>sweep</em> lists the ledgers, raises a counter in the index, and
+ * deletes those of them that the index does not name. A change that began under an earlier count starts again, so no ledger is
+ * deleted that could still be named.
+ *
+ * <p>Each {@code room} is told the most bytes that the call will hold, before it does, and may throw.
  */
 public final class Watchlists {
-    public static final int MAX_LISTS = 1_000;
-    public static final int MAX_ACCOUNTS = 10_000;
-
-    /** How many removals each list remembers. */
-    static final int MAX_REMOVED = 1_000;
-
+    private static final Logger LOG = LoggerFactory.getLogger(Watchlists.class);
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,64}");
-    private static final StoredFormat<All> FORMAT =
-            new StoredFormat<>("record of all watchlists", All.class, "Watchlists");
+    private static final StoredFormat<Watchlist> SAVED =
+            new StoredFormat<>("watchlist", Watchlist.class, "SavedWatchlist");
+    private static final int MAX_LOST_RACES = 20;
+    private static final int LOCKS = 64;
+    private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(10);
 
-    /** A list, with its accounts in the order in which they were added. Part of the stored format. */
-    public record Watchlist(String name, List<Watched> accounts) {}
+    /** More than one list's name, owner and ledger take in the index. */
+    private static final int ENTRY_BYTES = 512;
 
-    /** An account that is watched from a window on. Part of the stored format. */
-    public record Watched(String account, long fromWindow) {}
+    /** A list is held as a ledger's entries, joined, decoded and as ids. To change it takes as much again. */
+    private static final int COPIES_TO_READ = 3;
 
-    /** An account that was on a list from one window up to, but not including, another. Part of the stored format. */
-    public record Removed(String list, String account, long fromWindow, long untilWindow) {}
+    /** One list at one moment. */
+    public record Watchlist(String name, @Nullable String owner, WatchedAccounts accounts) {}
 
-    /** The name of the token that a list belongs to. Part of the stored format. */
-    public record Owner(String list, String token) {}
+    private final StoredValue<WatchlistIndex> index;
+    private final WatchlistLedgers ledgers;
 
-    /**
-     * The lists at one moment, in the order of their names. Part of the stored format.
-     *
-     * @param owners apart from the lists, so that those which have none take no more room than in format 1
-     * @param removed oldest first. They serve only to read earlier windows again, which a backup does not hold.
-     */
-    public record All(List<Watchlist> lists, List<Owner> owners, List<Removed> removed) {
-        public static final All NONE = new All(List.of(), List.of());
+    /** Changes of one list on this node take turns, since all but one would write their ledgers in vain. */
+    private final List<Object> locks = Stream.generate(Object::new).limit(LOCKS).toList();
 
-        public All(List<Watchlist> lists, List<Owner> owners) {
-            this(lists, owners, List.of());
-        }
+    private final AtomicLong sweptAtNanos = new AtomicLong(System.nanoTime() - SWEEP_INTERVAL.toNanos());
 
-        public List<Removed> removedFrom(String name) {
-            return removed.stream().filter(entry -> entry.list().equals(name)).toList();
-        }
-
-        public Optional<Watchlist> find(String name) {
-            return lists.stream().filter(list -> list.name().equals(name)).findFirst();
-        }
-
-        /** A list has no owner if it was made without a token, or stored in format 1. */
-        public Optional<String> ownerOf(String name) {
-            return owners.stream()
-                    .filter(owner -> owner.list().equals(name))
-                    .map(Owner::token)
-                    .findFirst();
-        }
-
-        private All with(Watchlist list, Optional<String> owner) {
-            All others = without(list.name());
-            ListFullException.requireAtMost(MAX_LISTS, others.lists.size() + 1, "A cluster", "watchlists");
-            return new All(
-                    Stream.concat(others.lists.stream(), Stream.of(list))
-                            .sorted(Comparator.comparing(Watchlist::name))
-                            .toList(),
-                    Stream.concat(others.owners.stream(), owner.map(token -> new Owner(list.name(), token)).stream())
-                            .sorted(Comparator.comparing(Owner::list))
-                            .toList(),
-                    removed);
-        }
-
-        private All withRemoved(String name, List<Removed> more) {
-            List<Removed> all =
-                    Stream.concat(removedFrom(name).stream(), more.stream()).toList();
-            Stream<Removed> newest = all.stream().skip(Math.max(0, all.size() - MAX_REMOVED));
-            return more.isEmpty()
-                    ? this
-                    : new All(
-                            lists,
-                            owners,
-                            Stream.concat(without(name).removed.stream(), newest)
-                                    .toList());
-        }
-
-        private All without(String name) {
-            return new All(
-                    lists.stream().filter(list -> !list.name().equals(name)).toList(),
-                    owners.stream().filter(owner -> !owner.list().equals(name)).toList(),
-                    removed.stream().filter(entry -> !entry.list().equals(name)).toList());
-        }
-
-        private void requireOwner(String name, User user) {
-            Optional<String> owner = ownerOf(name);
-            if (!user.isAdmin()
-                    && owner.filter(token -> token.equals(user.name())).isEmpty()) {
-                throw new NotOwnerException("The watchlist %s %s, so this change needs the role admin"
-                        .formatted(
-                                name, owner.map(token -> "belongs to " + token).orElse("has no owner")));
-            }
-        }
-    }
-
-    private final StoredValue<All> value;
-
-    public Watchlists(Metadata metadata) {
-        this.value = new StoredValue<>(metadata, "server.watchlists", FORMAT, All.NONE);
+    public Watchlists(Metadata metadata, Ledgers ledgers) {
+        this.index = new StoredValue<>(metadata, "server.watchlists", WatchlistIndex.FORMAT, WatchlistIndex.EMPTY);
+        this.ledgers = new WatchlistLedgers(ledgers);
     }
 
     /** Returns a name that is valid, and throws {@link IllegalArgumentException} for any other. */
@@ -132,99 +83,251 @@ public final class Watchlists {
         return name;
     }
 
-    /** Throws {@link IllegalArgumentException} for lists that could not have been made here. */
-    public static void check(All all) {
-        for (Watchlist list : all.lists()) {
-            checkName(list.name());
-            list.accounts().forEach(watched -> AccountId.parse(watched.account()));
-            ListFullException.requireAtMost(MAX_ACCOUNTS, list.accounts().size(), "A watchlist", "accounts");
-        }
-        all.owners().forEach(owner -> User.checkName(owner.token()));
+    public WatchlistIndex index() {
+        return index.read();
     }
 
-    public All read() {
-        return value.read();
+    /** Returns a list with every change that had returned before this call. */
+    public Optional<Watchlist> read(String name, LongConsumer room) {
+        while (true) {
+            Optional<Entry> entry = index.read().find(name);
+            entry.ifPresent(found -> room.accept(COPIES_TO_READ * heapBytes(found.place())));
+            Optional<Watchlist> list = entry.flatMap(this::load);
+            if (entry.isEmpty() || list.isPresent()) {
+                return list;
+            }
+        }
     }
 
     /**
      * Creates the list, as the user's own, if there is none. Anybody may add to a list that has no owner, since that
-     * loses nothing. An account that is on it already keeps its first window.
+     * loses nothing.
      */
-    public All add(User user, String name, Set<AccountId> accounts, long fromWindow) {
-        return update(all -> {
-            Optional<Watchlist> found = all.find(name);
-            if (all.ownerOf(name).isPresent()) {
-                all.requireOwner(name, user);
+    public Watchlist add(User user, String name, Set<AccountId> accounts, long fromWindow, LongConsumer room) {
+        long addedBytes =
+                AccountIds.of(accounts.toArray(AccountId[]::new)).rows().bytes().length
+                        + (long) accounts.size() * WatchedAccounts.BYTES_PER_STAY;
+        UnaryOperator<Optional<Watchlist>> edit = found -> {
+            Watchlist list = found.orElseGet(() -> new Watchlist(name, user.name(), WatchedAccounts.NONE));
+            if (list.owner() != null) {
+                requireOwner(user, name, list.owner());
             }
-            Map<String, Watched> watched =
-                    byAccount(found.map(Watchlist::accounts).orElse(List.of()));
-            accounts.forEach(id -> watched.putIfAbsent(id.toString(), new Watched(id.toString(), fromWindow)));
-            ListFullException.requireAtMost(MAX_ACCOUNTS, watched.size(), "A watchlist", "accounts");
-            return all.with(
-                    new Watchlist(name, List.copyOf(watched.values())),
-                    found.isPresent() ? all.ownerOf(name) : Optional.ofNullable(user.name()));
-        });
+            return Optional.of(new Watchlist(name, list.owner(), list.accounts().with(accounts, fromWindow)));
+        };
+        return change(name, edit, bytes -> room.accept(bytes + COPIES_TO_READ * addedBytes))
+                .orElseThrow();
     }
 
     /** Remembers when the accounts were watched, so that their changes before {@code untilWindow} can still be read. */
-    public All remove(User user, String name, Set<AccountId> accounts, long untilWindow) {
-        return changeIfPresent(user, name, (all, list) -> {
-            Map<String, Watched> watched = byAccount(list.accounts());
-            List<Removed> removed = new ArrayList<>();
-            for (AccountId id : accounts) {
-                Watched entry = watched.remove(id.toString());
-                if (entry != null && entry.fromWindow() < untilWindow) {
-                    removed.add(new Removed(name, entry.account(), entry.fromWindow(), untilWindow));
-                }
-            }
-            return all.with(new Watchlist(name, List.copyOf(watched.values())), all.ownerOf(name))
-                    .withRemoved(name, removed);
-        });
+    public Optional<Watchlist> remove(
+            User user, String name, Set<AccountId> accounts, long untilWindow, LongConsumer room) {
+        return change(
+                name,
+                found -> found.map(list -> {
+                    requireOwner(user, name, list.owner());
+                    return new Watchlist(name, list.owner(), list.accounts().without(accounts, untilWindow));
+                }),
+                room);
     }
 
-    public All handOver(User user, String name, String token) {
-        return changeIfPresent(user, name, (all, list) -> all.with(list, Optional.of(token)));
+    /** Tells whether there is such a list. */
+    public boolean handOver(User user, String name, String token) {
+        makeRoomInIndex();
+        return index.update(lists -> lists.find(name)
+                        .map(entry -> {
+                            requireOwner(user, name, entry.owner());
+                            return lists.with(new Entry(entry.place(), token));
+                        })
+                        .orElse(lists))
+                .find(name)
+                .isPresent();
     }
 
     public void delete(User user, String name) {
-        var _ = changeIfPresent(user, name, (all, _) -> all.without(name));
+        AtomicReference<Optional<Entry>> deleted = new AtomicReference<>(Optional.empty());
+        var _ = index.update(lists -> {
+            deleted.set(lists.find(name));
+            lists.find(name).ifPresent(entry -> requireOwner(user, name, entry.owner()));
+            return lists.without(name);
+        });
+        Objects.requireNonNull(deleted.get()).ifPresent(this::discard);
     }
 
-    /** Stores whole lists with their owners, in place of any with the same names. */
-    public void putAll(All added) {
-        var _ = update(stored -> {
-            All all = stored;
-            for (Watchlist list : added.lists()) {
-                all = all.with(list, added.ownerOf(list.name()));
+    /**
+     * Returns the index for a backup's description, with as many lists in it as it can hold. Usually that is all of them, and no
+     * other call is needed to back them up. Those that are left in ledgers must be {@linkplain #save saved}.
+     */
+    public WatchlistIndex withListsInside(LongConsumer room) {
+        WatchlistIndex all = index.read();
+        int spareBytes = Metadata.MAX_VALUE_BYTES - WatchlistIndex.FORMAT.encode(all).length;
+        for (InLedger place : all.inLedgers()) {
+            Optional<Entry> inside = read(place.name(), room)
+                    .map(list -> new Entry(list.accounts().inline(list.name()), list.owner()));
+            WatchlistIndex alone = inside.map(WatchlistIndex.EMPTY::with).orElse(WatchlistIndex.EMPTY);
+            spareBytes -= WatchlistIndex.FORMAT.encode(alone).length;
+            if (spareBytes < 0) {
+                break;
+            }
+            all = inside.isPresent() ? all.with(inside.get()) : all.without(place.name());
+        }
+        return all;
+    }
+
+    /** Returns a list as a backup's file holds it. One that has been deleted since the backup began is empty. */
+    public byte[] save(String name, LongConsumer room) {
+        return SAVED.encode(read(name, room).orElse(new Watchlist(name, null, WatchedAccounts.NONE)));
+    }
+
+    /** Stores a {@linkplain #save saved} list in place of any with its name. Throws {@link IllegalArgumentException} if it is none. */
+    public String restore(byte[] saved, LongConsumer room) {
+        long savedBytes = 2L * COPIES_TO_READ * saved.length
+                + (long) WatchedAccounts.MAX_ACCOUNTS * WatchedAccounts.BYTES_PER_STAY;
+        room.accept(savedBytes);
+        Watchlist list = decode(saved);
+        var _ = change(list.name(), _ -> Optional.of(list), bytes -> room.accept(bytes + savedBytes));
+        return list.name();
+    }
+
+    /** Stores the lists that a backup's description holds, in place of any with the same names. */
+    public void restore(WatchlistIndex saved) {
+        var _ = index.update(stored -> {
+            WatchlistIndex all = stored;
+            for (Entry entry : saved.entries()) {
+                all = all.with(entry);
             }
             return all;
         });
     }
 
-    private All changeIfPresent(User user, String name, BiFunction<All, Watchlist, All> change) {
-        return update(all -> all.find(name)
-                .map(list -> {
-                    all.requireOwner(name, user);
-                    return change.apply(all, list);
-                })
-                .orElse(all));
+    /** Deletes the ledgers that no list uses. */
+    void sweep() {
+        List<Long> listed = ledgers.all();
+        if (!unusedAmong(listed, index.read()).isEmpty()) {
+            unusedAmong(listed, index.update(WatchlistIndex::swept)).forEach(ledgers::discard);
+        }
     }
 
-    /** Removed accounts give way to watched ones, so removing always makes room. */
-    private All update(UnaryOperator<All> change) {
+    private static Watchlist decode(byte[] saved) {
         try {
-            return value.update(change);
-        } catch (ListFullException _) {
-            return value.update(all -> {
-                All changed = change.apply(all);
-                return new All(changed.lists(), changed.owners());
+            Watchlist list = SAVED.decode(saved);
+            return new Watchlist(
+                    checkName(list.name()),
+                    list.owner() == null ? null : User.checkName(list.owner()),
+                    list.accounts().checkedWithoutRemoved());
+        } catch (RuntimeException e) {
+            throw new IllegalArgumentException("This is no watchlist from a backup: " + e.getMessage(), e);
+        }
+    }
+
+    private Optional<Watchlist> change(String name, UnaryOperator<Optional<Watchlist>> edit, LongConsumer room) {
+        makeRoomInIndex();
+        synchronized (locks.get(Math.floorMod(name.hashCode(), LOCKS))) {
+            for (int race = 0; race < MAX_LOST_RACES; race++) {
+                WatchlistIndex seen = index.read();
+                Optional<Entry> entry = seen.find(name);
+                room.accept(2
+                        * COPIES_TO_READ
+                        * entry.map(found -> heapBytes(found.place())).orElse(0L));
+                Optional<Watchlist> before = entry.flatMap(this::load);
+                if (entry.isPresent() && before.isEmpty()) {
+                    continue;
+                }
+                Optional<Watchlist> after = edit.apply(before);
+                if (after.equals(before) || replace(seen, after.orElseThrow())) {
+                    sweepIfDue();
+                    return after;
+                }
+            }
+        }
+        throw new EngineException(
+                EngineException.Reason.OVERLOADED, "Too many calls are changing the watchlist " + name);
+    }
+
+    /** Stores a list unless it has changed since an index was read, and tells whether it did. */
+    private boolean replace(WatchlistIndex seen, Watchlist list) {
+        seen.requireRoomFor(list.name());
+        Optional<Entry> old = seen.find(list.name());
+        Entry written = new Entry(ledgers.write(list.name(), list.accounts()), list.owner());
+        // If this throws, the index may name the new ledger or the old, so both are left to a sweep.
+        boolean stored = index.update(now ->
+                        now.sweeps() == seen.sweeps() && now.find(list.name()).equals(old) ? now.with(written) : now)
+                .find(list.name())
+                .equals(Optional.of(written));
+        (stored ? old : Optional.of(written)).ifPresent(this::discard);
+        return stored;
+    }
+
+    /** An earlier release or a backup may have filled the index with accounts. The largest of its lists then move out. */
+    private void makeRoomInIndex() {
+        for (WatchlistIndex seen = index.read();
+                !seen.lists().isEmpty()
+                        && WatchlistIndex.FORMAT.encode(seen).length > Metadata.MAX_VALUE_BYTES - ENTRY_BYTES;
+                seen = index.read()) {
+            Inline largest = Collections.max(seen.lists(), Comparator.comparingLong(Watchlists::heapBytes));
+            var _ = replace(seen, seen.find(largest.name()).flatMap(this::load).orElseThrow());
+        }
+    }
+
+    /** Returns nothing if the list has changed meanwhile, and its ledger is gone. */
+    private Optional<Watchlist> load(Entry entry) {
+        String name = entry.place().name();
+        try {
+            WatchedAccounts accounts = switch (entry.place()) {
+                case Inline inline -> WatchedAccounts.of(inline);
+                case InLedger inLedger -> ledgers.read(inLedger);
+            };
+            return Optional.of(new Watchlist(name, entry.owner(), accounts));
+        } catch (EngineException e) {
+            if (index.read().find(name).equals(Optional.of(entry))) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static long heapBytes(Place place) {
+        return switch (place) {
+            case Inline inline ->
+                inline.accounts().stream()
+                        .mapToLong(watched -> WatchedAccounts.BYTES_PER_STAY
+                                + watched.account().getBytes(UTF_8).length)
+                        .sum();
+            // Numbers are packed in a ledger.
+            case InLedger inLedger ->
+                inLedger.bytes()
+                        + (long) (inLedger.size() + WatchedAccounts.MAX_REMOVED) * WatchedAccounts.BYTES_PER_STAY;
+        };
+    }
+
+    private void discard(Entry entry) {
+        if (entry.place() instanceof InLedger place) {
+            ledgers.discard(place.ledger());
+        }
+    }
+
+    private void sweepIfDue() {
+        long last = sweptAtNanos.get();
+        long now = System.nanoTime();
+        if (now - last >= SWEEP_INTERVAL.toNanos() && sweptAtNanos.compareAndSet(last, now)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    sweep();
+                } catch (EngineException e) {
+                    LOG.debug("Unused ledgers of watchlists are left for a later sweep", e);
+                }
             });
         }
     }
 
-    private static Map<String, Watched> byAccount(List<Watched> accounts) {
-        Map<String, Watched> watched = new LinkedHashMap<>();
-        accounts.forEach(entry -> watched.put(entry.account(), entry));
-        return watched;
+    private static List<Long> unusedAmong(List<Long> listed, WatchlistIndex lists) {
+        Set<Long> used = lists.inLedgers().stream().map(InLedger::ledger).collect(Collectors.toSet());
+        return listed.stream().filter(ledger -> !used.contains(ledger)).toList();
+    }
+
+    private static void requireOwner(User user, String name, @Nullable String owner) {
+        if (!user.isAdmin() && (owner == null || !owner.equals(user.name()))) {
+            throw new NotOwnerException("The watchlist %s %s, so this change needs the role admin"
+                    .formatted(name, owner == null ? "has no owner" : "belongs to " + owner));
+        }
     }
 }

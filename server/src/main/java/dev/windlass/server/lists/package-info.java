@@ -1,2 +1,2 @@
-/** The lists of accounts that analysts keep in the cluster's metadata: the deny-list and the watchlists. */
+/** The lists of accounts that analysts keep in the cluster: the deny-list and the watchlists. */
 package dev.windlass.server.lists;

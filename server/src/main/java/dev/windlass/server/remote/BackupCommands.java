@@ -76,6 +76,7 @@ public final class BackupCommands {
                     .write(
                             description,
                             (partition, position) -> cluster.page(description.window(), partition, position),
+                            cluster::watchlist,
                             partitions(nodes, "Copied"));
             System.out.println("Backed up window " + description.window() + " to " + folder);
         }
@@ -95,6 +96,9 @@ public final class BackupCommands {
             Description description = backup.description();
             byte[] json = description.toJson();
             cluster.beginRestore(backup.id(), json);
+            for (int list = 0; list < description.savedWatchlists().size(); list++) {
+                cluster.loadWatchlist(backup.id(), files.watchlist(list));
+            }
             partitions(2 * nodes, "Restored")
                     .forEach(
                             description,

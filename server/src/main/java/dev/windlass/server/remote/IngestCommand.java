@@ -60,6 +60,7 @@ public final class IngestCommand extends RemoteCommand {
             if (closes) {
                 client.advanceWatermark(Pipeline.endOf(cluster, lastWindow.orElseThrow()));
             }
+            tally.sayDenials();
             System.out.println(tally.summary());
             if (tally.refused("late") > 0) {
                 tally.say("A late link was not added by this run. An earlier run of the same file may have added it.");

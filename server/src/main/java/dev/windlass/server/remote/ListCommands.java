@@ -1,5 +1,6 @@
 package dev.windlass.server.remote;
 
+import dev.windlass.client.DeniedLinks;
 import dev.windlass.client.DenyList;
 import dev.windlass.client.WatchFeed;
 import dev.windlass.client.Watchlist;
@@ -7,7 +8,12 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.server.CommandFailure;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,18 +40,52 @@ public final class ListCommands {
         }
     }
 
-    @Command(name = "deny-list", description = "Print or change the accounts whose links are refused.")
+    @Command(name = "deny-list", description = "Print or change the accounts and prefixes whose links are refused.")
     public static final class Deny extends Edit {
+        @Option(names = "--add-prefix", paramLabel = "P", arity = "1..*", description = "Deny every id that starts so.")
+        private List<String> addedPrefixes = new ArrayList<>();
+
+        @Option(names = "--remove-prefix", paramLabel = "P", arity = "1..*", description = "Prefixes to remove.")
+        private List<String> removedPrefixes = new ArrayList<>();
+
+        @Option(names = "--counts", description = "Print prefixes too, and how many links each entry has denied.")
+        private boolean counts;
+
         @Override
         int run(WindlassClient client) {
             DenyList list = client.denyList();
-            if (!added.isEmpty() || !removed.isEmpty()) {
+            change(added, list::add);
+            change(addedPrefixes, list::addPrefixes);
+            change(removed, list::remove);
+            change(removedPrefixes, list::removePrefixes);
+            List<String> prefixes = list.prefixes();
+            if (counts || !addedPrefixes.isEmpty() || !removedPrefixes.isEmpty()) {
+                return printWithCounts(list, prefixes);
+            }
+            if (!prefixes.isEmpty()) {
+                err().println("The list also has prefixes. Add --counts to print them.");
+            }
+            return print(list.accounts());
+        }
+
+        private void change(List<String> entries, Consumer<List<String>> call) {
+            if (!entries.isEmpty()) {
                 err().println("Waiting until the change holds on every node");
+                call.accept(entries);
             }
-            if (!added.isEmpty()) {
-                list.add(added);
-            }
-            return print(removed.isEmpty() ? list.accounts() : list.remove(removed));
+        }
+
+        private int printWithCounts(DenyList list, List<String> prefixes) {
+            Map<DeniedLinks, Long> links = new HashMap<>();
+            list.denied()
+                    .forEach(entry -> links.put(new DeniedLinks(entry.account(), entry.prefix(), 0), entry.links()));
+            row("account", "prefix", "denied_links");
+            Stream.concat(
+                            list.accounts().stream().map(account -> new DeniedLinks(account, null, 0)),
+                            prefixes.stream().map(prefix -> new DeniedLinks(null, prefix, 0)))
+                    .forEach(entry -> row(entry.account(), entry.prefix(), links.getOrDefault(entry, 0L)));
+            flushRows();
+            return 0;
         }
     }
 
@@ -82,10 +122,16 @@ public final class ListCommands {
 
     @Command(name = "watchlists", description = "Print the name and size of every watchlist.")
     public static final class All extends CsvCommand {
+        @Option(names = "--owners", description = "Add a column with the token that each list belongs to.")
+        private boolean owners;
+
         @Override
         int run(WindlassClient client) {
-            row("name", "size");
-            client.watchlists().forEach(list -> row(list.name(), list.size()));
+            int columns = owners ? 3 : 2;
+            row(Arrays.copyOf(new Object[] {"name", "size", "owner"}, columns));
+            client.watchlists()
+                    .forEach(list ->
+                            row(Arrays.copyOf(new Object[] {list.name(), list.size(), list.owner()}, columns)));
             flushRows();
             return 0;
         }

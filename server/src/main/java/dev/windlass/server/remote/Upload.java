@@ -2,6 +2,7 @@ package dev.windlass.server.remote;
 
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
+import dev.windlass.client.DeniedLinks;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
@@ -9,6 +10,7 @@ import dev.windlass.server.files.FileLinks;
 import dev.windlass.server.files.SortedRows;
 import dev.windlass.server.files.Tally;
 import dev.windlass.server.remote.FileBatches.Cut;
+import dev.windlass.server.text.Excerpts;
 import java.util.OptionalLong;
 
 /** Sends a file's links through a {@link Pipeline}, and counts their verdicts. */
@@ -39,7 +41,7 @@ final class Upload {
                         cut.firstWindow(),
                         cut.lastWindow(),
                         until -> client.send(
-                                until == null ? cut.encode() : cut.encode().acceptedUntil(until)),
+                                (until == null ? cut.encode() : cut.encode().acceptedUntil(until)).countingDenied()),
                         verdict -> settle(cut.links(), verdict));
             }
             pipeline.finish(lastWindow.orElse(0));
@@ -51,7 +53,16 @@ final class Upload {
     private void settle(Rows sent, Verdict verdict) {
         tally.accept(verdict.accepted());
         for (Verdict.Rejection rejection : verdict.rejected()) {
-            tally.refuse(FileLinks.place(sent, rejection.index()), rejection.reason(), rejection.explanation());
+            if (!rejection.reason().equals(Tally.DENIED)) {
+                tally.refuse(FileLinks.place(sent, rejection.index()), rejection.reason(), rejection.explanation());
+            }
+        }
+        for (DeniedLinks entry : verdict.denied()) {
+            tally.deny(
+                    entry.account() != null
+                            ? "the account " + Excerpts.quote(entry.account())
+                            : "the prefix " + Excerpts.quote(String.valueOf(entry.prefix())),
+                    entry.links());
         }
         answered += sent.size();
         tally.progress(

@@ -1,5 +1,6 @@
 package dev.windlass.server.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,14 +38,16 @@ class BackupFolderTest {
             new Commit(9, 9, 1, 1, List.of(), 0, 0, 0, 0),
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            List.of(),
+            List.of("case"));
 
     private BackupFolder folder;
 
     @BeforeEach
     void write(@TempDir Path directory) throws Exception {
         folder = new BackupFolder(directory.resolve("backup"));
-        folder.write(DESCRIPTION, BackupFolderTest::page, PARTITIONS);
+        folder.write(DESCRIPTION, BackupFolderTest::page, name -> name.getBytes(UTF_8), PARTITIONS);
     }
 
     @Test
@@ -98,9 +101,11 @@ class BackupFolderTest {
             }
             return page(partition, position);
         };
-        assertThatThrownBy(() -> folder.write(DESCRIPTION, failing, PARTITIONS)).hasMessageContaining("no longer kept");
+        assertThatThrownBy(() -> folder.write(DESCRIPTION, failing, name -> name.getBytes(UTF_8), PARTITIONS))
+                .hasMessageContaining("no longer kept");
         assertThat(verify().err()).contains("was never finished");
-        assertThatThrownBy(() -> folder.write(DESCRIPTION, BackupFolderTest::page, PARTITIONS))
+        assertThatThrownBy(() ->
+                        folder.write(DESCRIPTION, BackupFolderTest::page, name -> name.getBytes(UTF_8), PARTITIONS))
                 .hasMessageContaining("never overwrites");
     }
 

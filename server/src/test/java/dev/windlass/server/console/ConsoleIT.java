@@ -322,6 +322,12 @@ class ConsoleIT {
         String link = "card:test,shop:6," + Duration.ofDays(window + 1).toMillis();
         assertThat(cluster.send(0, "denied", link).at("/rejected/0/reason").asString())
                 .isEqualTo("denied");
+
+        browser.enter("#deny-list input[name=prefix]", "shop:4 ");
+        assertThat(browser.confirm()).contains("starts with “shop:4”");
+        browser.await("#deny-list tr", "Starts with shop:40Allow");
+        browser.await("#deny-list tr", "card:test1Allow");
+        browser.await("#busiest tr", "shop:4125.00%denied");
     }
 
     @Test

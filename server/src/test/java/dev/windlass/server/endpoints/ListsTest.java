@@ -1,16 +1,22 @@
 package dev.windlass.server.endpoints;
 
 import static dev.windlass.server.support.Caller.parse;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.client.Batch;
+import dev.windlass.client.DeniedLinks;
+import dev.windlass.client.Verdict;
 import dev.windlass.client.WatchFeed;
 import dev.windlass.client.WatchFeed.Change;
 import dev.windlass.client.WatchFeed.Changes;
 import dev.windlass.client.Watchlist;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Caller.Answer;
+import dev.windlass.server.support.RunningCluster;
 import java.net.URI;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
@@ -73,6 +79,49 @@ class ListsTest extends ServedInMemory {
     }
 
     @Test
+    void prefixesDenyTextsAndIntegersAndEachEntryCountsItsLinks() {
+        client.denyList().add(List.of("ip:10.0.0.1", "idle"));
+        assertThat(client.denyList().addPrefixes(List.of("ip:10.", "4111"))).containsExactly("4111", "ip:10.");
+        Batch batch = Batch.ofCsv(
+                "k",
+                "a,ip:10.0.0.1,0\nip:10.9,b,0\nc,ip:10.8,0\nc,ip:100.1,0\n4111222233334444,d,0\n411,d,0\n"
+                        .getBytes(UTF_8));
+        List<DeniedLinks> counts = List.of(
+                new DeniedLinks("ip:10.0.0.1", null, 1),
+                new DeniedLinks(null, "4111", 1),
+                new DeniedLinks(null, "ip:10.", 2));
+
+        Verdict first = client.send(batch.countingDenied());
+
+        assertThat(first.rejected()).extracting(Verdict.Rejection::index).containsExactly(0, 1, 2, 4);
+        assertThat(first.denied()).isEqualTo(counts);
+        assertThat(client.denyList().denied()).isEqualTo(counts);
+        client.denyList().removePrefixes(List.of("ip:10."));
+        assertThat(client.send(batch.countingDenied())).isEqualTo(first);
+        assertThat(node.csv("new", "ip:10.9,b,0").text()).contains("\"accepted\":1");
+    }
+
+    @Test
+    void listsFarBeyondWhatTheVotersCouldHoldReportEveryChange() {
+        List<String> ids =
+                IntStream.range(0, 10_000).mapToObj(id -> "x".repeat(120) + id).toList();
+        IntStream.range(0, 3).forEach(list -> client.watchlist("other-" + list).add(ids));
+        assertThat(watchlist.add(ids)).isEqualTo(ids);
+        publish(0, ids.stream().skip(1_500).map(id -> id + ",7,0\n").collect(Collectors.joining()));
+
+        try (WatchFeed feed = watchlist.follow(0L)) {
+            assertThat(feed.next())
+                    .isEqualTo(new Changes(
+                            0,
+                            ids.stream()
+                                    .skip(1_500)
+                                    .map(id -> new Change(id, "7", 8_501, null, 0))
+                                    .toList()));
+            RunningCluster.await("a stream that waits to hold no list", () -> memory.reservedBytes(Use.WATCHES) == 0);
+        }
+    }
+
+    @Test
     void aRepeatGetsItsFirstVerdictWhateverTheListHasBecome() {
         byte[] body = Caller.binary(1, 7, 0, 8, 2, 0, 3, 4, 0);
         String before = node.links("before", Caller.BINARY, body).text();
@@ -105,7 +154,10 @@ class ListsTest extends ServedInMemory {
         node.post("/v1/deny-list/add", tooMany).problem(413, "10000 accounts");
         node.post("/v1/deny-list/add", tooLong).problem(413, "900000 bytes");
         node.post("/v1/watchlists/a/add", tooMany).problem(413, "10000 accounts");
-        node.post("/v1/watchlists/a/add", tooLong).problem(413, "900000 bytes");
+        node.post("/v1/deny-list/add", accounts(1_001, "").replace("accounts", "prefixes"))
+                .problem(413, "1000 prefixes");
+        node.post("/v1/deny-list/add", "{\"prefixes\": [\"ip:\", \"\"]}").problem(400, "prefixes[1]");
+        node.post("/v1/deny-list/add", "{}").problem(400, "accounts or prefixes");
         node.post("/v1/watchlists/a/add", "{\"accounts\": [\"ann\", \"\"]}").problem(400, "accounts[1]");
         node.post("/v1/watchlists/a%20b/add", accounts(1, "")).problem(400, "name");
 

@@ -10,9 +10,11 @@ import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.lists.DeniedCounts;
 import dev.windlass.server.lists.DenyList;
 import dev.windlass.server.lists.Watchlists;
 import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.MemoryLedgers;
 import dev.windlass.server.support.MemoryMetadata;
 import dev.windlass.server.support.MemoryScratch;
 import java.io.IOException;
@@ -73,7 +75,12 @@ abstract class ServedInMemory {
                 SETTINGS,
                 JobSpec.of(job),
                 JobSpec.of(job).load());
-        backend.attach(new Services(new DenyList(metadata, LEASE), new Watchlists(metadata), new MemoryScratch()));
+        DenyList denyList = new DenyList(metadata, LEASE);
+        backend.attach(new Services(
+                denyList,
+                new DeniedCounts(metadata, denyList, () -> 1),
+                new Watchlists(metadata, new MemoryLedgers()),
+                new MemoryScratch()));
         engine = new MemoryEngine(SETTINGS, JobPlan.of(job, Map.of()));
         server = HttpServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

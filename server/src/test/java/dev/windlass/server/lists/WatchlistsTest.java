@@ -2,17 +2,25 @@ package dev.windlass.server.lists;
 
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.User;
-import dev.windlass.server.lists.Watchlists.Watched;
-import dev.windlass.server.lists.Watchlists.Watchlist;
+import dev.windlass.server.lists.WatchlistIndex.Inline;
+import dev.windlass.server.lists.WatchlistIndex.Watched;
+import dev.windlass.server.support.MemoryLedgers;
 import dev.windlass.server.support.MemoryMetadata;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,13 +29,15 @@ import org.junit.jupiter.api.Test;
 class WatchlistsTest {
     private static final User ANN = new User("ann", false);
     private static final User ADMIN = new User("root", true);
-    private static final Watchlist OLD = new Watchlist("old", List.of(new Watched("7", 2)));
+    private static final LongConsumer ROOM = new LongSummaryStatistics();
 
     /** That list alone, as release 0.2.0 stored it. */
     private static final String FORMAT_1 = "01010100000001030000006f6c64010000000101000000370200000000000000";
 
     private final MemoryMetadata metadata = new MemoryMetadata();
-    private final Watchlists watchlists = new Watchlists(metadata);
+    private final MemoryLedgers ledgers = new MemoryLedgers();
+    private final Watchlists watchlists = new Watchlists(metadata, ledgers);
+    private final Watchlists elsewhere = new Watchlists(metadata.fromAnotherNode(), ledgers);
 
     @BeforeEach
     void storeFormat1() {
@@ -38,45 +48,124 @@ class WatchlistsTest {
 
     @Test
     void anybodyAddsToAListWithoutAnOwnerButGainsNoRightToIt() {
-        watchlists.add(ANN, "old", Set.of(AccountId.of(8)), 3);
+        watchlists.add(ANN, "old", ids(8), 3, ROOM);
 
-        assertThatThrownBy(() -> watchlists.remove(ANN, "old", Set.of(AccountId.of(7)), 3))
-                .hasMessageContaining("has no owner");
+        assertThatThrownBy(() -> watchlists.remove(ANN, "old", ids(7), 3, ROOM)).hasMessageContaining("has no owner");
         assertThatThrownBy(() -> watchlists.delete(ANN, "old")).hasMessageContaining("has no owner");
-        assertThat(new Watchlists(metadata).read())
-                .isEqualTo(new Watchlists.All(
-                        List.of(new Watchlist("old", List.of(new Watched("7", 2), new Watched("8", 3)))), List.of()));
+        assertThat(elsewhere.read("old", ROOM).orElseThrow().owner()).isNull();
+        assertThat(List.of(watchedIn("old", 1), watchedIn("old", 2), watchedIn("old", 3)))
+                .containsExactly(List.of(), List.of("7"), List.of("7", "8"));
     }
 
     @Test
-    void removedAccountsAreBoundedAndGiveWayToWatchedOnes() {
-        Set<AccountId> first = longIds("a", 6_000);
-        watchlists.add(ANN, "big", first, 1);
+    void aFullListOfLongIdsRemembersOnlyItsLatestRemovals() {
+        Set<AccountId> first = longIds("a", 10_000);
+        watchlists.add(ANN, "big", first, 1, ROOM);
+        assertThat(watchedIn("big", 1))
+                .isEqualTo(first.stream().map(AccountId::toString).toList());
 
-        assertThat(watchlists.remove(ANN, "big", first, 2).removedFrom("big")).hasSize(Watchlists.MAX_REMOVED);
+        watchlists.remove(ANN, "big", first, 2, ROOM);
+        watchlists.add(ANN, "big", longIds("b", 10_000), 2, ROOM);
+        watchlists.remove(ANN, "big", longIds("b", 1), 3, ROOM);
 
-        Watchlists.All full = watchlists.add(ANN, "big", longIds("b", 6_500), 2);
-        assertThat(full.find("big").orElseThrow().accounts()).hasSize(6_500);
-        assertThat(full.removed()).isEmpty();
+        assertThat(watchedIn("big", 1)).hasSize(WatchedAccounts.MAX_REMOVED - 1);
+        assertThat(watchedIn("big", 2)).hasSize(10_000);
+        assertThat(watchedIn("big", 3)).hasSize(9_999);
     }
 
     @Test
     void aNewListDoesNotInheritTheRemovalsOfADeletedOne() {
-        watchlists.remove(ADMIN, "old", Set.of(AccountId.of(7)), 3);
+        watchlists.remove(ADMIN, "old", ids(7), 3, ROOM);
         watchlists.delete(ADMIN, "old");
+        watchlists.add(ANN, "old", ids(8), 4, ROOM);
 
-        assertThat(watchlists.add(ANN, "old", Set.of(AccountId.of(8)), 4).removed())
-                .isEmpty();
+        assertThat(watchedIn("old", 2)).isEmpty();
     }
 
     @Test
     void aListThatIsHandedOverIsItsOwnersOnEveryNode() {
         watchlists.handOver(ADMIN, "old", "ann");
 
-        Watchlists elsewhere = new Watchlists(metadata.fromAnotherNode());
-        assertThat(elsewhere.read().lists()).containsExactly(OLD);
+        assertThat(elsewhere.index().lists()).containsExactly(new Inline("old", List.of(new Watched("7", 2))));
         elsewhere.delete(ANN, "old");
-        assertThat(watchlists.read()).isEqualTo(Watchlists.All.NONE);
+        assertThat(watchlists.index().entries()).isEmpty();
+    }
+
+    @Test
+    void aChangeThatIsOvertakenStartsAgainAndMeetsTheNewOwner() {
+        ledgers.afterWriting.set(() -> elsewhere.add(ANN, "old", ids(9), 3, ROOM));
+        watchlists.add(ANN, "old", ids(8), 3, ROOM);
+        assertThat(watchedIn("old", 3)).containsExactly("7", "9", "8");
+
+        ledgers.afterWriting.set(() -> elsewhere.handOver(ADMIN, "old", "bob"));
+        assertThatThrownBy(() -> watchlists.add(ANN, "old", ids(10), 3, ROOM)).hasMessageContaining("belongs to bob");
+        assertThat(ledgers.stored).hasSize(1);
+    }
+
+    @Test
+    void aReadWhoseLedgerIsReplacedReadsTheNewOneAndALostLedgerIsNoEmptyList() {
+        watchlists.add(ANN, "old", ids(8), 3, ROOM);
+        ledgers.beforeReading.set(() -> watchlists.add(ANN, "old", ids(9), 3, ROOM));
+        assertThat(watchedIn("old", 3)).containsExactly("7", "8", "9");
+
+        ledgers.stored.clear();
+        assertThatThrownBy(() -> watchedIn("old", 3)).isInstanceOf(EngineException.class);
+    }
+
+    @Test
+    void aSweepDeletesWhatAFailedChangeLeftAndBreaksNoChangeUnderWay() {
+        ledgers.afterWriting.set(() -> metadata.cutOff = true);
+        assertThatThrownBy(() -> watchlists.add(ANN, "old", ids(8), 3, ROOM)).isInstanceOf(EngineException.class);
+        metadata.cutOff = false;
+
+        ledgers.afterWriting.set(elsewhere::sweep);
+        watchlists.add(ANN, "old", ids(9), 3, ROOM);
+
+        assertThat(watchedIn("old", 3)).containsExactly("7", "9");
+        assertThat(ledgers.stored).hasSize(1);
+    }
+
+    @Test
+    void aRecordThatAnEarlierReleaseFilledTakesAThousandLists() {
+        List<Watched> accounts = new ArrayList<>();
+        longIds("a", 6_800).forEach(id -> accounts.add(new Watched(id.toString(), 1)));
+        WatchlistIndex full = new WatchlistIndex(List.of(new Inline("full", accounts)), List.of(), List.of(), 0);
+        assertThat(WatchlistIndex.FORMAT.encode(full).length).isBetween(880_000, Metadata.MAX_VALUE_BYTES);
+        watchlists.restore(full);
+
+        for (int list = 2; list < WatchlistIndex.MAX_LISTS; list++) {
+            watchlists.add(new User("u".repeat(64), false), "n".repeat(60) + list, ids(list), 1, ROOM);
+        }
+
+        assertThatThrownBy(() -> watchlists.add(ANN, "more", ids(1), 1, ROOM)).hasMessageContaining("1000 watchlists");
+        assertThat(watchedIn("full", 1))
+                .isEqualTo(accounts.stream().map(Watched::account).toList());
+    }
+
+    @Test
+    void aSavedListComesBackWithItsOwnerAndFirstWindowsAndNothingElseDoes() {
+        watchlists.add(ANN, "anns", ids(1), 5, ROOM);
+        byte[] saved = watchlists.save("anns", ROOM);
+        watchlists.delete(ANN, "anns");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> elsewhere.restore(Arrays.copyOf(saved, saved.length - 1), ROOM));
+        assertThatIllegalArgumentException().isThrownBy(() -> elsewhere.restore(new byte[0], ROOM));
+        assertThat(elsewhere.restore(saved, ROOM)).isEqualTo("anns");
+        assertThat(watchlists.read("anns", ROOM).orElseThrow().owner()).isEqualTo("ann");
+        assertThat(List.of(watchedIn("anns", 4), watchedIn("anns", 5))).containsExactly(List.of(), List.of("1"));
+    }
+
+    private List<String> watchedIn(String name, long window) {
+        AccountIds accounts =
+                elsewhere.read(name, ROOM).orElseThrow().accounts().watchedIn(window);
+        return IntStream.range(0, accounts.size())
+                .mapToObj(row -> accounts.get(row).toString())
+                .toList();
+    }
+
+    private static Set<AccountId> ids(long id) {
+        return Set.of(AccountId.of(id));
     }
 
     private static Set<AccountId> longIds(String prefix, int count) {

@@ -116,7 +116,7 @@ class RemoteCommandsIT {
 
     @Test
     @Order(3)
-    void filesThatOverlapInTimeGoInTogetherAndOneThatComesTooLateIsNamed() throws IOException {
+    void filesThatOverlapInTimeGoInTogetherAndOneThatComesTooLateIsNamedAsAreDenials() throws IOException {
         Path[] files = new Path[3];
         for (int file = 0; file < files.length; file++) {
             String src = "file" + file + ":";
@@ -134,6 +134,15 @@ class RemoteCommandsIT {
         assertThat(List.of(both.out(), again.out())).allMatch(out -> out.contains("200 accepted, 0 refused"));
         assertLinksInEach(20, 30, 20);
         assertThat(third.err()).contains("Most of " + files[2] + " is late: 100 of 100 rows", "in one command");
+
+        windlass("deny-list", "--add-prefix", "junk:");
+        Path junk = Files.writeString(
+                folder.resolve("junk.csv"), "src,dst,time\n" + "junk:1,a,1800000\nb,c,1800000\n".repeat(500));
+        CommandRun denied = windlass("ingest", junk.toString());
+
+        assertThat(denied.out()).contains("500 accepted, 500 refused (500 denied)");
+        assertThat(denied.err()).contains("500 denied by the prefix 'junk:'").doesNotContain(": denied");
+        assertThat(windlass("deny-list", "--counts").out()).isEqualTo("account,prefix,denied_links\n,junk:,500\n");
     }
 
     @Test
