@@ -49,10 +49,12 @@ class ArchiveIT {
         Files.writeString(directory.resolve("node.conf"), settings);
 
         Path log = directory.resolve("node.log");
-        Process node = windlass("node", "--config=node.conf", "--clock=manual")
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
+        run(windlass("warm-up"));
+        ProcessBuilder command = windlass("node", "--config=node.conf", "--clock=manual");
+        // A JVM that cannot use its cache says nothing.
+        command.environment().merge("WINDLASS_JAVA_OPTS", " -Xlog:class+load=info:file=classes.log", String::concat);
+        Process node =
+                command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
         try {
             long start = System.nanoTime();
             while (!Files.readString(log).contains("Epoch 1")) {
@@ -65,6 +67,9 @@ class ArchiveIT {
 
             assertThat(run(client(address, "read", "labels")).lines()).containsExactlyInAnyOrderElementsOf(LABELS);
             assertThat(log).content().as("BookKeeper's routine messages").doesNotContain("New ledger");
+            assertThat(directory.resolve("classes.log"))
+                    .content()
+                    .contains("dev.windlass.engine.Node source: shared objects file");
         } finally {
             node.destroyForcibly().waitFor();
         }

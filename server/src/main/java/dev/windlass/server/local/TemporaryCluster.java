@@ -9,17 +9,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 
 /** A cluster on free ports, whose nodes and data end with it or with this process. */
 public final class TemporaryCluster implements AutoCloseable {
-    /** Below the range from which systems give ports to outgoing connections. */
-    private static final int MIN_PORT = 20_000;
-
-    private static final int MAX_PORT = 27_000;
-    private static final int PORT_RANGES_TO_TRY = 100;
-
     private final ClusterDirectory directory;
     private final LocalCluster cluster;
 
@@ -30,10 +23,7 @@ public final class TemporaryCluster implements AutoCloseable {
 
     /** Returns once all nodes are up. */
     public static TemporaryCluster start(Settings settings) throws IOException, InterruptedException {
-        // At random, because commands that start together would all find the same range free.
-        int firstPort = LoopbackPorts.findFree(
-                        settings.nodes(), new Random().ints(PORT_RANGES_TO_TRY, MIN_PORT, MAX_PORT))
-                .orElseThrow(() -> new CommandFailure("No free ports were found"));
+        int firstPort = LoopbackPorts.anyFree(settings.nodes());
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-run-"));
         LocalCluster cluster = new LocalCluster(directory, settings, firstPort, /* secure= */ false, new NodeJvm());
         cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));

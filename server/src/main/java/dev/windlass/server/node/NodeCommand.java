@@ -156,6 +156,7 @@ public final class NodeCommand implements Callable<Integer> {
                 System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
             }
             start(config, settings, budget, pageBytes, security);
+            NodeCache.makeLater(budget);
             new CountDownLatch(1).await();
         }
         return 0;
