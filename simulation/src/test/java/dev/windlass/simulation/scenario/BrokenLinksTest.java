@@ -2,6 +2,7 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.simulation.world.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,6 +72,26 @@ class BrokenLinksTest {
             assertThat(s.world.runLog().lastLines(1_000))
                     .contains("Node " + coordinator + " is far slower than the other nodes, because of its network");
             assertThat(s.clients.status().coordinator()).isNotEqualTo(coordinator);
+        });
+    }
+
+    /** No cut is long enough for the node to be given up, and yet every superstep waits for one to end. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aWorkerWhoseNetworkKeepsFailingBrieflyLosesItsWork(int seed) {
+        Scenario s = new Scenario(seed);
+        s.run(() -> {
+            int worker = (s.clients.status().coordinator() + 1) % s.nodes;
+            List<Integer> node = List.of(worker);
+            for (int time = 0; time < 10; time++) {
+                s.cluster.site().topology().cut(node, s.cluster.nodes());
+                s.world.sleep(900);
+                s.cluster.site().topology().mend(node, s.cluster.nodes());
+                s.world.sleep(900);
+            }
+
+            assertThat(s.clients.status().nodes().get(worker).partitions()).isZero();
+            assertThat(s.clients.status().nodes().get(worker).slow()).isEqualTo(Bottleneck.NETWORK);
         });
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.health.Bottleneck;
+import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,24 @@ class SlowNodeTest {
             long start = s.world.millis();
             publishWindows();
             assertThat(s.world.millis() - start).isGreaterThan(30_000);
+        });
+    }
+
+    @Test
+    void aNodeIsKeptThroughOneStepOf40Seconds() {
+        assertPlanOutlasts(() -> {
+            s.submit(0, 20);
+            s.meter().set((operation, process) -> {
+                if (operation != Operation.COMPUTE || process.node() != 4) {
+                    return false;
+                }
+                machine(4).setComputeDelayMillis(40_000);
+                s.world.after(0, () -> machine(4).setComputeDelayMillis(0));
+                return true;
+            });
+            long start = s.world.millis();
+            s.clients.publish(0);
+            assertThat(s.world.millis() - start).isGreaterThan(40_000);
         });
     }
 
