@@ -5,6 +5,7 @@ import dev.windlass.engine.protocol.Directive;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -82,9 +83,20 @@ final class Patience {
         return new Directive.Starvation(factor(), signs);
     }
 
-    /** Takes in for how many rounds each node that is not given up has been silent. */
+    /**
+     * Takes in for how many rounds each node has been silent, by its number and with 0 for one that is given up. The silence
+     * that would complete the evidence of starvation is waited for already, or learning would always cost one more node.
+     */
     void startRound(IntStream silentRounds) {
-        manySilent = silentRounds.filter(rounds -> factorFor(rounds) > 1).count() >= witnesses;
+        int[] silences = silentRounds.toArray();
+        IntPredicate isSilent = node -> factorFor(silences[node]) > 1;
+        IntPredicate wasSilent =
+                node -> lastSilences.containsKey(node) && age(lastSilences.get(node)) < MIN_MEMORY_ROUNDS;
+        manySilent = IntStream.range(0, silences.length).anyMatch(isSilent)
+                && IntStream.range(0, silences.length)
+                                .filter(isSilent.or(wasSilent))
+                                .count()
+                        >= witnesses;
         if (round.getAsLong() > starvedUntil) {
             starvedFactor = 1;
         }
@@ -92,12 +104,22 @@ final class Patience {
 
     /** Notes that a process, which may be the coordinator's own, runs again. */
     void noteAnswer(int node, int silentRounds) {
-        if (silentRounds < LATE_ROUNDS || silentRounds > factor() * ORDINARY_ROUNDS + MAX_EXTRA_ROUNDS) {
+        noteSilence(node, silentRounds, 0);
+    }
+
+    /**
+     * Notes a silence that ended some rounds ago. A node reports its own stalls, because in a starved cluster most of them
+     * happen while no coordinator is watching.
+     */
+    void noteSilence(int node, long silentRounds, long ageRounds) {
+        if (ageRounds >= MAX_MEMORY_ROUNDS
+                || silentRounds < LATE_ROUNDS
+                || silentRounds > factor() * ORDINARY_ROUNDS + MAX_EXTRA_ROUNDS) {
             return;
         }
         sinceLateAnswer.restart();
-        if (factorFor(silentRounds) > 1) {
-            lastSilences.put(node, new Silence(silentRounds, round.getAsLong()));
+        if (factorFor((int) silentRounds) > 1) {
+            lastSilences.put(node, new Silence((int) silentRounds, round.getAsLong() - ageRounds));
             weighSilences();
         }
     }

@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.health.Health;
 import dev.windlass.engine.health.NodeHealth;
 import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.health.Timings;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Plan;
@@ -57,9 +58,7 @@ final class Roster {
         Report last = entry.report;
         // Only a newer echo shows that directives get through, and not just reports.
         if (report.echo() >= entry.nextEcho) {
-            if (last == null && node == predecessor) {
-                patience.noteAnswer(node, Patience.ORDINARY_ROUNDS + entry.health.silentRounds());
-            } else if (last != null && last.incarnation() == report.incarnation()) {
+            if (last != null && last.incarnation() == report.incarnation()) {
                 patience.noteAnswer(node, entry.health.silentRounds());
             }
             entry.health.noteAnswer();
@@ -71,6 +70,7 @@ final class Roster {
         if (last == null) {
             sinceNewcomer.restart();
         }
+        noteStall(node, last, report);
         entry.report = report;
         entry.clockOffset = report.wallMillis() - millis.getAsLong();
     }
@@ -84,7 +84,7 @@ final class Roster {
     /** Gives up the nodes that have been silent for too long. */
     void startRound() {
         round++;
-        patience.startRound(nodes().filter(node -> !isDown(node)).map(this::silentRounds));
+        patience.startRound(IntStream.range(0, lineup.size()).map(node -> isDown(node) ? 0 : silentRounds(node)));
         int limit = patience.rounds();
         nodes().forEach(node -> {
             NodeHealth health = health(node);
@@ -200,6 +200,15 @@ final class Roster {
                 .sorted()
                 .toArray();
         return hearsMajorityOfVoters() ? OptionalLong.of(offsets[(offsets.length - 1) / 2]) : OptionalLong.empty();
+    }
+
+    private void noteStall(int node, @Nullable Report earlier, Report report) {
+        Timings.Stall stall = report.timings().lastStall();
+        Timings.Stall known = earlier == null ? null : earlier.timings().lastStall();
+        if (stall != null && (known == null || known.number() != stall.number())) {
+            long roundMillis = Directive.roundMillis(lineup);
+            patience.noteSilence(node, stall.millis() / roundMillis, stall.ageMillis() / roundMillis);
+        }
     }
 
     private Entry entry(int node) {

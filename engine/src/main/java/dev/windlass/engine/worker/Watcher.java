@@ -37,6 +37,9 @@ final class Watcher {
     private final Samples processor = new Samples(OWN_SAMPLES);
     private final Samples disk = new Samples(OWN_SAMPLES);
     private int[] downNodes = {};
+    private int stalls;
+    private long stallMillis;
+    private long stallEndedAt;
 
     /** Work that drags on while this node reports is no single pause, and keeps further samples from being taken. */
     private IntSupplier unfinishedWork = () -> 0;
@@ -65,7 +68,8 @@ final class Watcher {
                         .toList(),
                 processor.median(),
                 Math.max(processor.secondLongest(), unfinishedWork.getAsInt()),
-                disk.secondLongest());
+                disk.secondLongest(),
+                stalls == 0 ? null : new Timings.Stall(stalls, stallMillis, fibers.now() - stallEndedAt));
     }
 
     private void probePeers() {
@@ -75,13 +79,23 @@ final class Watcher {
             peers.keySet().retainAll(watched);
             watched.forEach(peer -> peers.putIfAbsent(peer, new Samples(PEER_SAMPLES)));
             for (int turn = 0; turn < PEERS; turn++) {
-                fibers.sleep(about(INTERVAL_MILLIS / PEERS));
+                sleepAndNoteStall(about(INTERVAL_MILLIS / PEERS));
                 if (turn < watched.size() && peers.containsKey(watched.get(turn))) {
                     int peer = watched.get(turn);
                     Samples samples = Objects.requireNonNull(peers.get(peer));
                     fibers.spawn(() -> probe(peer, samples));
                 }
             }
+        }
+    }
+
+    private void sleepAndNoteStall(long millis) {
+        long start = fibers.now();
+        fibers.sleep(millis);
+        if (fibers.now() - start >= INTERVAL_MILLIS) {
+            stalls++;
+            stallEndedAt = fibers.now();
+            stallMillis = stallEndedAt - start;
         }
     }
 

@@ -60,6 +60,30 @@ class PatienceTest {
         assertThat(patience.rounds()).isEqualTo(10);
     }
 
+    @Test
+    void aThirdNodeThatFallsSilentSoonAfterTwoOthersIsWaitedForTwiceAsLong() {
+        patience.noteAnswer(0, 12);
+        patience.noteAnswer(1, 12);
+
+        patience.startRound(IntStream.of(1, 6, 1, 1, 1));
+        assertThat(patience.rounds()).isEqualTo(8);
+        patience.startRound(IntStream.of(1, 1, 6, 1, 1));
+        assertThat(patience.rounds()).isEqualTo(16);
+        round += 60;
+        patience.startRound(IntStream.of(1, 1, 6, 1, 1));
+        assertThat(patience.rounds()).isEqualTo(8);
+    }
+
+    @Test
+    void stallsThatNodesReportThemselvesCountIfTheyAreRecent() {
+        patience.noteSilence(0, 12, 10);
+        patience.noteSilence(1, 12, 50);
+        patience.noteSilence(2, 12, 70);
+        assertThat(patience.rounds()).isEqualTo(8);
+        patience.noteSilence(3, 12, 30);
+        assertThat(patience.rounds()).isEqualTo(24);
+    }
+
     private void pass(int rounds) {
         round += rounds;
         patience.startRound(IntStream.of(1, 1, 1, 1, 1));

@@ -55,17 +55,17 @@ class OutliersTest {
 
     @Test
     void aProcessorThatAnswersAtOnceButComputesSlowlyStandsOut() {
-        Timings fast = new Timings(List.of(), 4, 5, 1);
+        Timings fast = new Timings(List.of(), 4, 5, 1, null);
 
-        assertThat(outliers.review(Map.of(0, fast, 1, new Timings(List.of(), 80, 90, 1), 2, fast)))
+        assertThat(outliers.review(Map.of(0, fast, 1, new Timings(List.of(), 80, 90, 1, null), 2, fast)))
                 .containsExactly(entry(1, Bottleneck.PROCESSOR));
     }
 
     @Test
     void whatANodeSeesOfItselfNamesTheBottleneck() {
-        assertThat(new Timings(List.of(), 5, 20, 3).explain(300)).isEqualTo(Bottleneck.NETWORK);
-        assertThat(new Timings(List.of(), 5, 20, 250).explain(300)).isEqualTo(Bottleneck.DISK);
-        assertThat(new Timings(List.of(), 90, 600, 3).explain(300)).isEqualTo(Bottleneck.PROCESSOR);
+        assertThat(new Timings(List.of(), 5, 20, 3, null).explain(300)).isEqualTo(Bottleneck.NETWORK);
+        assertThat(new Timings(List.of(), 5, 20, 250, null).explain(300)).isEqualTo(Bottleneck.DISK);
+        assertThat(new Timings(List.of(), 90, 600, 3, null).explain(300)).isEqualTo(Bottleneck.PROCESSOR);
     }
 
     /** Has every node watch all others, and see the delay that the function gives for a watcher and a node. */
@@ -81,6 +81,7 @@ class OutliersTest {
                                         .toList(),
                                 0,
                                 0,
-                                0))));
+                                0,
+                                null))));
     }
 }
