@@ -29,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -150,6 +151,7 @@ public final class Main {
             // These have only the file's name for a message.
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+            case NotDirectoryException e -> e.getFile() + ": not a directory";
             case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
             case CommandFailure _, IOException _ -> requireNonNullElse(cause.getMessage(), cause.toString());
             default -> throw failure;

@@ -6,7 +6,7 @@ import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.cluster.disk.NodeListFile;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,8 +82,8 @@ record LocalNodes(ClusterDirectory directory, NodeList first, NodeList latest) {
                 Set<UUID> cluster = DataDirectory.clustersOf(data);
                 clusters.add(cluster);
                 new NodeListFile(data).read().ifPresent(list -> clusterByList.put(list, cluster));
-            } catch (NoSuchFileException _) {
-                // Somebody is emptying that node's directory.
+            } catch (FileSystemException _) {
+                // The directory is being emptied, or is unfit, which its own node reports.
             }
         }
         clusters.removeIf(Set::isEmpty);
