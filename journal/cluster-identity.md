@@ -46,6 +46,11 @@ if a majority is empty, either the directory is out of place or writes may be go
 a large cluster which loses three of its five voters' disks at once needs an operator. Voters that have just been added are empty by right, so
 the rule does not hold once the voters have been changed.
 
+In the first version every voter stopped on that verdict, and a test timed out now and then. The verdict needs the answers of all
+three, so the first voter to stop took it away from the others, which then waited for "no answer" without naming the cause. Now only a
+voter that has the metadata stops. The empty ones stay to be counted, and wait for it to come back. Without that wait, four empty
+voters of five would be enough to begin a new cluster as soon as it had gone.
+
 ## Not built: keeping the history that is replaced
 
 A saved copy of each replaced history would cover one more case, a clone of the cluster that has run on with the same identity. It would not

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -130,6 +131,19 @@ class ForeignDirectoryTest {
         stop();
         assertThat(fingerprints(directory(EARLIER, 1).resolve("metadata"))).isEqualTo(before);
         assertHolds(start(EARLIER, EARLIER, "empty").get(2), EARLIER);
+    }
+
+    @Test
+    void emptyVotersWaitUntilTheLeftoverDirectoryIsEmptied() throws Exception {
+        createBoth(3);
+        List<Node> nodes = start("empty", EARLIER, "empty");
+        assertThatThrownBy(nodes.get(1)::platform).hasMessageContaining("nodes [0, 2] have none");
+
+        UUID cluster = start("empty", 1, 3).platform().cluster();
+
+        assertThat(nodes.get(0).platform().cluster()).isEqualTo(cluster);
+        assertThat(nodes.get(2).platform().cluster()).isEqualTo(cluster);
+        assertThat(nodes.get(1).config().identity().get().orElseThrow()).isNotEqualTo(cluster);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class BootGate {
     private static final Logger LOG = LoggerFactory.getLogger(BootGate.class);
     private static final long RETRY_MILLIS = 100;
+    private static final String RESUME_OR_BEGIN =
+            "To resume that cluster, put back the data directories of most of its voters."
+                    + " To begin a new one, empty those of all nodes";
 
     private final RareLog progress = RareLog.afterAWhile(LOG);
     private final RareLog strangers = new RareLog(LOG);
@@ -47,6 +51,7 @@ final class BootGate {
      */
     boolean pass(Image own) throws IOException, InterruptedException {
         boolean afterBarrier = false;
+        OptionalInt leftOver = OptionalInt.empty();
         while (config.ownElectorate().equals(Optional.of(electorate))) {
             Answers answers = askOthers();
             Optional<UUID> cluster = config.identity().get().or(answers::prevailingCluster);
@@ -58,6 +63,9 @@ final class BootGate {
             if (cluster.isEmpty() && answers.areDivided()) {
                 progress.warn("Node " + config.id() + " cannot tell which cluster to join: the other voters' data"
                         + " directories belong to different ones");
+            } else if (cluster.isEmpty() && leftOver.stream().anyMatch(poll.silentVoters()::contains)) {
+                progress.warn("Node %d begins no new cluster until node %d, which had the metadata of one, is back. %s"
+                        .formatted(config.id(), leftOver.getAsInt(), RESUME_OR_BEGIN));
             } else if (poll.needsBarrier()) {
                 afterBarrier = commitBarrier();
                 continue;
@@ -70,10 +78,14 @@ final class BootGate {
                 throw new IOException("The metadata in " + history.root() + " is damaged, missing or unreadable, and no"
                         + " other voter has a whole copy. Restore a majority of the voters' data directories");
             } else if (cluster.isPresent() && poll.isMostlyEmpty()) {
-                throw new IOException("Node %d has the metadata of cluster %s, but nodes %s have none."
-                                .formatted(poll.newest().voter(), cluster.get(), poll.emptyVoters())
-                        + " To resume that cluster, put back the data directories of most of its voters."
-                        + " To begin a new one, empty those of all nodes");
+                String refusal = "Node %d has the metadata of cluster %s, but nodes %s have none. %s"
+                        .formatted(poll.newest().voter(), cluster.get(), poll.emptyVoters(), RESUME_OR_BEGIN);
+                if (history.position() > 0) {
+                    throw new IOException(refusal);
+                }
+                // An empty voter that stopped would leave the other without the answers from which it learns the cause.
+                leftOver = OptionalInt.of(poll.newest().voter());
+                progress.warn(refusal);
             } else {
                 Standing newest = poll.newest();
                 Optional<Image> image =
