@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +32,7 @@ class ArchiveIT {
     static void install() throws IOException {
         home = Files.createDirectory(directory.resolve("opt with a space"));
         unpackInto(home);
+        run(new ProcessBuilder(home.resolve("bin/windlass").toString(), "warm-up"));
         Files.createSymbolicLink(directory.resolve("windlass"), home.resolve("bin/windlass"));
         Files.writeString(directory.resolve("links.csv"), LINKS);
     }
@@ -49,7 +54,6 @@ class ArchiveIT {
         Files.writeString(directory.resolve("node.conf"), settings);
 
         Path log = directory.resolve("node.log");
-        run(windlass("warm-up"));
         ProcessBuilder command = windlass("node", "--config=node.conf", "--clock=manual");
         // A JVM that cannot use its cache says nothing.
         command.environment().merge("WINDLASS_JAVA_OPTS", " -Xlog:class+load=info:file=classes.log", String::concat);
@@ -88,6 +92,29 @@ class ArchiveIT {
     }
 
     @Test
+    void startsWithoutACacheThatIsDamagedOrOfOtherJars(@TempDir Path copy) throws IOException {
+        run(new ProcessBuilder("cp", "-Rp", home + "/.", copy.toString()));
+        Path cache = find(copy, "node-.*[.]aot");
+        assertThat(usesCache(copy, "")).isTrue();
+        assertThat(usesCache(copy, "-Xshare:off")).isFalse();
+
+        // The JVM keeps objects for its heap there, and stops if it finds them damaged.
+        long nearEnd = Files.size(cache) - (512 << 10);
+        flipBit(cache, nearEnd);
+        assertThat(usesCache(copy, "")).isFalse();
+        flipBit(cache, nearEnd);
+        assertThat(usesCache(copy, "")).isTrue();
+
+        Path jar = find(cache.getParent(), "windlass-engine-.*[.]jar");
+        FileTime built = Files.getLastModifiedTime(jar);
+        try (FileSystem entries = FileSystems.newFileSystem(jar)) {
+            Files.writeString(entries.getPath("mended"), "in place");
+        }
+        Files.setLastModifiedTime(jar, built);
+        assertThat(usesCache(copy, "")).isFalse();
+    }
+
+    @Test
     void holdsTheBenchmarksAndTheChecker() throws IOException {
         assertThat(run(windlass("bench", "--help"))).contains("manual");
         assertThat(run(windlass("check", "--help"))).contains("verify");
@@ -96,7 +123,8 @@ class ArchiveIT {
     @Test
     void namesTheLicenceOfEveryLibrary() throws IOException {
         List<String> notices = Files.readAllLines(home.resolve("licenses/THIRD-PARTY.txt"));
-        try (Stream<Path> jars = Files.find(home.resolve("lib"), 3, (_, file) -> file.isRegularFile())) {
+        try (Stream<Path> jars =
+                Files.find(home.resolve("lib"), 3, (file, _) -> file.toString().endsWith(".jar"))) {
             assertThat(jars.map(jar -> jar.getFileName().toString()).filter(jar -> !jar.startsWith("windlass-")))
                     .isNotEmpty()
                     .allSatisfy(jar ->
@@ -104,6 +132,31 @@ class ArchiveIT {
         }
         assertThat(home.resolve("licenses"))
                 .isDirectoryRecursivelyContaining("glob:**/bookkeeper-server-*/META-INF/NOTICE");
+    }
+
+    private static boolean usesCache(Path installation, String jvmFlag) throws IOException {
+        var command = new ProcessBuilder(installation.resolve("bin/windlass").toString(), "node", "--help");
+        command.environment().put("WINDLASS_JAVA_OPTS", "-Xmx256m -Xlog:class+load=info:stdout " + jvmFlag);
+        String out = run(command);
+        assertThat(out).contains("Usage: windlass node");
+        return out.contains("dev.windlass.server.Main source: shared objects file");
+    }
+
+    private static Path find(Path folder, String name) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.filter(file -> file.getFileName().toString().matches(name))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private static void flipBit(Path file, long position) throws IOException {
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(position);
+            int value = bytes.read();
+            bytes.seek(position);
+            bytes.write(value ^ 1);
+        }
     }
 
     private static void unpackInto(Path folder) throws IOException {

@@ -3,7 +3,6 @@ package dev.windlass.server.local;
 import dev.windlass.server.Main;
 import dev.windlass.server.node.JvmSizing;
 import dev.windlass.server.node.MemoryBudget;
-import dev.windlass.server.node.NodeCache;
 import dev.windlass.server.text.Sizes;
 import java.io.File;
 import java.lang.management.ManagementFactory;
@@ -72,7 +71,6 @@ final class NodeJvm {
             command.addAll(TIGHT_HEAP);
         }
         command.addAll(LATE_OPTIMISING);
-        NodeCache.flag().ifPresent(command::add);
         command.addAll(inherited);
         command.addAll(List.of("-cp", classPath(), Main.class.getName()));
         command.addAll(List.of("node", "--memory", Sizes.format(budget.totalBytes())));

@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 
 /**
  * Runs a cluster of one node in this process, on loopback, and has it publish a few windows. The launcher has the JVM record which
- * classes that takes and which methods are hot, for the {@link dev.windlass.server.node.NodeCache}. It also deletes the temporary
+ * classes that takes and which methods are hot, for the nodes' ahead-of-time cache. It also deletes the temporary
  * directory, which the node uses to the end.
  */
 public final class NodeRehearsal {
@@ -27,10 +27,11 @@ public final class NodeRehearsal {
     public static void main(String[] arguments) throws IOException {
         Path data = Files.createTempDirectory("windlass-rehearsal-");
         String address = "127.0.0.1:" + LoopbackPorts.anyFree(1);
+        // The command returns only if the node cannot start.
         Thread.ofPlatform()
                 .daemon()
-                .start(() -> Main.execute(
-                        "node", "--id=0", "--nodes=" + address, "--data=" + data, "--clock=manual", "--memory=640m"));
+                .start(() -> System.exit(Main.execute(
+                        "node", "--id=0", "--nodes=" + address, "--data=" + data, "--clock=manual", "--memory=640m")));
         try (WindlassClient client = new WindlassClient(URI.create("http://" + address))) {
             SplittableRandom random = new SplittableRandom(1);
             for (int window = 0; window < WINDOWS; window++) {

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -15,9 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The JVM's ahead-of-time cache for nodes, which saves a start almost half of its time. It is tied to one JDK, so a release cannot
- * carry it. The launcher says where it belongs, and {@code windlass warm-up} makes it.
+ * carry it. The launcher tells a node that has none where it belongs, and {@code windlass warm-up} makes it.
  */
-public final class NodeCache {
+final class NodeCache {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCache.class);
 
     /** Lets a node finish its start first, and spares a short-lived one the work. */
@@ -28,21 +27,13 @@ public final class NodeCache {
 
     private NodeCache() {}
 
-    /** Returns the flag for a new node's JVM, if the cache is there. */
-    public static Optional<String> flag() {
-        return file().filter(Files::exists).map(file -> "-XX:AOTCache=" + file);
-    }
-
     /** Has a missing cache made for the next start, in the background and at the lowest priority. */
     static void makeLater(MemoryBudget budget) {
-        file().filter(Files::notExists)
+        Optional.ofNullable(System.getProperty("windlass.missingCache"))
+                .map(Path::of)
                 .filter(_ -> MemoryBudget.machineBytes() - budget.totalBytes() >= NEEDED_BYTES)
                 .ifPresent(
                         file -> Thread.ofPlatform().name("node-cache").daemon().start(() -> make(file)));
-    }
-
-    private static Optional<Path> file() {
-        return Optional.ofNullable(System.getProperty("windlass.nodeCache")).map(Path::of);
     }
 
     /** Of the nodes that share a machine, only one does the work. */
@@ -51,7 +42,7 @@ public final class NodeCache {
             Thread.sleep(DELAY);
             try (FileChannel channel = FileChannel.open(Path.of(file + ".lock"), CREATE, WRITE);
                     FileLock lock = channel.tryLock()) {
-                if (lock != null && Files.notExists(file) && warmUp() != 0) {
+                if (lock != null && warmUp() != 0) {
                     throw new IOException("its rehearsal failed");
                 }
             }
@@ -64,8 +55,9 @@ public final class NodeCache {
     }
 
     private static int warmUp() throws IOException, InterruptedException {
-        return new ProcessBuilder("nice", "-n", "19", System.getProperty("windlass.launcher"), "warm-up")
-                .redirectErrorStream(true)
+        var command = new ProcessBuilder("nice", "-n", "19", System.getProperty("windlass.launcher"), "warm-up");
+        command.environment().put("WINDLASS_NO_BUILD", "true");
+        return command.redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start()
                 .waitFor();
