@@ -39,11 +39,11 @@ public record BackupFolder(Path root) {
         Files.write(root.resolve(DESCRIPTION), json, StandardOpenOption.CREATE_NEW);
         SortedMap<String, String> sums = new ConcurrentSkipListMap<>();
         sums.put(DESCRIPTION, Checksums.of(json));
-        for (int list = 0; list < description.savedWatchlists().size(); list++) {
+        partitions.forEachWatchlist(description, list -> {
             byte[] saved = watchlists.apply(description.savedWatchlists().get(list));
             Files.write(root.resolve(nameOfWatchlist(list)), saved, StandardOpenOption.CREATE_NEW);
             sums.put(nameOfWatchlist(list), Checksums.of(saved));
-        }
+        });
         partitions.forEach(description, partition -> {
             PageFile file = pages(partition);
             sums.put(nameOf(partition), file.write(position -> source.page(partition, position)));
@@ -74,9 +74,8 @@ public record BackupFolder(Path root) {
         }
         Checksums sums = Checksums.parse(Files.readAllBytes(root.resolve(CHECKSUMS)));
         require(sums, DESCRIPTION, Checksums.of(Files.readAllBytes(root.resolve(DESCRIPTION))));
-        for (int list = 0; list < description.savedWatchlists().size(); list++) {
-            require(sums, nameOfWatchlist(list), Checksums.of(watchlist(list)));
-        }
+        partitions.forEachWatchlist(
+                description, list -> require(sums, nameOfWatchlist(list), Checksums.of(watchlist(list))));
         partitions.forEach(
                 description,
                 partition -> require(sums, nameOf(partition), pages(partition).check()));

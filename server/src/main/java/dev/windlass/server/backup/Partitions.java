@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Works through a backup's partitions, several at a time, and says how far it has come.
+ * Works through a backup's partitions or watchlists, several at a time, and says how far it has come.
  *
  * @param done the word for a partition that is finished, such as "Copied"
  */
@@ -18,27 +18,34 @@ public record Partitions(int atOnce, String done, PrintWriter progress) {
     private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
 
     public interface Task {
-        void run(int partition) throws IOException;
+        void run(int number) throws IOException;
+    }
+
+    public void forEach(Description backup, Task task) throws IOException, InterruptedException {
+        forEach(backup.shape().partitions(), "partitions", task);
+    }
+
+    public void forEachWatchlist(Description backup, Task task) throws IOException, InterruptedException {
+        forEach(backup.savedWatchlists().size(), "watchlists", task);
     }
 
     /** The first failure interrupts the other tasks, and is thrown here once they have ended. */
-    public void forEach(Description backup, Task task) throws IOException, InterruptedException {
-        int partitions = backup.shape().partitions();
+    private void forEach(int count, String things, Task task) throws IOException, InterruptedException {
         ExecutorService threads = Executors.newFixedThreadPool(atOnce);
         try {
             CompletionService<Integer> tasks = new ExecutorCompletionService<>(threads);
-            for (int next = 0; next < partitions; next++) {
-                int partition = next;
+            for (int next = 0; next < count; next++) {
+                int number = next;
                 var _ = tasks.submit(() -> {
-                    task.run(partition);
-                    return partition;
+                    task.run(number);
+                    return number;
                 });
             }
             long reportedNanos = System.nanoTime();
-            for (int finished = 1; finished <= partitions; finished++) {
+            for (int finished = 1; finished <= count; finished++) {
                 tasks.take().get();
                 if (System.nanoTime() - reportedNanos > PROGRESS_EVERY.toNanos()) {
-                    progress.println(done + " " + finished + " of " + partitions + " partitions");
+                    progress.println(done + " " + finished + " of " + count + " " + things);
                     reportedNanos = System.nanoTime();
                 }
             }

@@ -45,6 +45,12 @@ final class WatchEvents {
 
     /** Some accounts in a window, and in the one before. */
     private record Slice(Labels now, Labels before) {
+        long bytes() {
+            return Stream.of(now.accounts(), now.labels(), before.labels())
+                    .mapToLong(ids -> ids.rows().bytes().length + 3L * Long.BYTES * ids.size())
+                    .sum();
+        }
+
         /** Rings never split, so one whose size is the same has the same members. */
         Stream<Change> changes() {
             return IntStream.range(0, now.sizes().length)
@@ -127,11 +133,13 @@ final class WatchEvents {
                         ? new Labels(some, some, new long[some.size()])
                         : backend.reader(window - 1).lookup(some);
                 if (!Arrays.equals(now.sizes(), before.sizes())) {
-                    memory.take(bytesOf(now) + bytesOf(before));
                     changed.add(new Slice(now, before));
+                    memory.take(changed.getLast().bytes());
                 }
             }
         });
+        // A slow reader must not keep the others waiting for more than its event takes.
+        room.resize(changed.stream().mapToLong(Slice::bytes).sum());
         return changed;
     }
 
@@ -142,10 +150,6 @@ final class WatchEvents {
             events.event(
                     window, "changes", changed.stream().flatMap(Slice::changes).iterator());
         }
-    }
-
-    private static long bytesOf(Labels found) {
-        return found.labels().rows().bytes().length + 3L * Long.BYTES * found.sizes().length;
     }
 
     private long awaitNext(long window, EventStream events) throws IOException {

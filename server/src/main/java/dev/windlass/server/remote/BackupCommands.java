@@ -96,9 +96,9 @@ public final class BackupCommands {
             Description description = backup.description();
             byte[] json = description.toJson();
             cluster.beginRestore(backup.id(), json);
-            for (int list = 0; list < description.savedWatchlists().size(); list++) {
-                cluster.loadWatchlist(backup.id(), files.watchlist(list));
-            }
+            // A list mostly waits for syncs, which several can share.
+            partitions(8 * nodes, "Restored")
+                    .forEachWatchlist(description, list -> cluster.loadWatchlist(backup.id(), files.watchlist(list)));
             partitions(2 * nodes, "Restored")
                     .forEach(
                             description,
