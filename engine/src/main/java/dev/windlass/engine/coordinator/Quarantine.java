@@ -94,6 +94,7 @@ final class Quarantine {
      */
     Set<Integer> startRound(Map<Integer, Timings> live, Set<Integer> excused) {
         cases.keySet().removeIf(node -> !roster.lineup().contains(node));
+        slowNodes().forEach(slow -> outliers.forget(slow.node()));
         suspects = outliers.review(live);
         releaseAllIfNeeded();
         for (int node : roster.nodes().toArray()) {

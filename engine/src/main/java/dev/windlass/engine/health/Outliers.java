@@ -26,6 +26,11 @@ public final class Outliers {
 
     private final Map<Integer, Double> worstMillis = new HashMap<>();
 
+    /** Leaves a node's past out of what is typical, because it has been found slow. */
+    public void forget(int node) {
+        worstMillis.remove(node);
+    }
+
     /** Tells whether a delay is that of a slow node, where a healthy one has the usual delay. */
     public static boolean isFarSlower(double millis, double usualMillis) {
         return millis > MARGIN_MILLIS + FACTOR * usualMillis;
