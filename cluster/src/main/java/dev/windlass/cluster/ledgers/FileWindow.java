@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.util.ByteProcessor;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -46,6 +47,20 @@ final class FileWindow implements Closeable {
             read(file, position, Math.max(length, (int) Math.min(READ_AHEAD_BYTES, size - position)), window.clear());
         }
         return window.slice((int) (position - start), length);
+    }
+
+    /** Returns where the next byte is that is not 0, or the file's size. */
+    long skipZeros(long position) throws IOException {
+        while (position < size) {
+            long held = position < start ? 0 : start + window.writerIndex() - position;
+            int length = (int) (held > 0 ? held : Math.min(READ_AHEAD_BYTES, size - position));
+            int found = at(position, length).forEachByte(ByteProcessor.FIND_NON_NUL);
+            if (found >= 0) {
+                return position + found;
+            }
+            position += length;
+        }
+        return size;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.windlass.cluster.ledgers.Records.Head;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What a ledger's file holds, as found from the heads of its records.
  *
  * <p>An entry that a crash has torn was never confirmed, and is left out: if two bookies could neither read nor deny it, nobody could
- * seal its ledger. An entry that was synced is indexed whatever has become of its bytes, so that it is never denied.
+ * seal its ledger. An entry that a note shows to have been synced is never denied, whatever has become of its bytes or its head.
  */
 final class LedgerScan {
     private static final int SECTOR_BYTES = 4 << 10;
@@ -24,6 +27,10 @@ final class LedgerScan {
     /** The entries that no note has shown to be synced, so far. */
     private final List<Head> unproven = new ArrayList<>();
 
+    /** The stretches in which no record could be found. */
+    private final RangeSet<Long> gaps = TreeRangeSet.create();
+
+    private long highestIdInDoubt = -1;
     private boolean fenced;
     private long end;
     private @Nullable IOException error;
@@ -50,9 +57,14 @@ final class LedgerScan {
         return fenced;
     }
 
-    /** Returns a position that lies within no record, not even in one whose end is missing or whose head could not be read. */
+    /** Returns a position that lies within no record, not even in one whose end is missing or whose head is not known. */
     long end() {
-        return error == null ? end : end + Records.MAX_BODY_BYTES;
+        return end;
+    }
+
+    /** Tells whether an entry that is not in the index may have been synced, and have lost its head since. */
+    boolean mayHaveLost(long entryId) {
+        return entryId >= 0 && entryId <= highestIdInDoubt;
     }
 
     /** Returns why a part of the file has been passed over, if one has. Nothing is then known to be absent. */
@@ -61,14 +73,17 @@ final class LedgerScan {
     }
 
     private void readHeads(FileWindow file) {
-        end = file.size();
         long position = 0;
         long leap = SECTOR_BYTES;
         while (Records.fitsAt(file, position)) {
             try {
                 Optional<Head> head = Records.headAt(file, position);
-                head.ifPresent(this::take);
-                position = head.isPresent() ? head.get().end() : position + 1;
+                if (head.isPresent()) {
+                    gaps.add(Range.closedOpen(end, position));
+                    take(head.get());
+                    end = head.get().end();
+                }
+                position = head.isPresent() ? end : Records.nextTryAfter(file, position);
                 leap = SECTOR_BYTES;
             } catch (IOException e) {
                 // A disk can take seconds to fail a read, so it is asked ever more rarely.
@@ -77,7 +92,10 @@ final class LedgerScan {
                 leap *= 2;
             }
         }
-        end = Math.max(end, position);
+        if (end < file.size() || error != null) {
+            // Any bytes that follow a torn head may happen to complete it, and its length would then hide them.
+            end = Math.max(end, file.size()) + Records.MAX_BYTES;
+        }
     }
 
     private void take(Head head) {
@@ -87,6 +105,9 @@ final class LedgerScan {
             Predicate<Head> covered = entry -> entry.bodyPosition() > head.from() && entry.end() <= head.to();
             unproven.stream().filter(covered).forEach(this::add);
             unproven.removeIf(covered);
+            if (gaps.intersects(Range.closedOpen(head.from(), head.to()))) {
+                highestIdInDoubt = Math.max(highestIdInDoubt, head.highestId());
+            }
         } else {
             unproven.add(head);
         }

@@ -33,7 +33,7 @@ final class LedgerStore implements AutoCloseable {
     static final int MIN_DIRECT_BYTES = 32 << 10;
 
     private static final int INDEX_BYTES = 8 << 20;
-    private static final int MAX_OPEN_FILES = 512;
+    static final int MAX_OPEN_FILES = 512;
 
     private final Path directory;
     private final Syncer syncer;

@@ -43,6 +43,10 @@ final class RecordFile {
         return deleted;
     }
 
+    boolean isOpen() {
+        return channel != null;
+    }
+
     /** Has the first record of this run go after those of earlier ones. */
     void continueAt(long position) {
         end = position;

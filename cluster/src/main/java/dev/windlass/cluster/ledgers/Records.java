@@ -18,13 +18,14 @@ import org.apache.bookkeeper.proto.checksum.DigestManager;
  * body   an {@linkplain Entries entry}, or a note
  * </pre>
  *
- * <p>A note is four longs: a ledger's id, a negative number in place of an entry's id, and a range of the file. Since a record's
- * start can be recognised by itself, damage costs only the records that it touches.
+ * <p>A note is four longs: the highest id of an entry in a range of the file, a negative number where an entry has its id, and that
+ * range. Since a record's start can be recognised by itself, damage costs only the records that it touches.
  */
 final class Records {
     static final int PREFIX_BYTES = 2 * Integer.BYTES;
     static final int MIN_BODY_BYTES = DigestManager.METADATA_LENGTH;
     static final int MAX_BODY_BYTES = 2 * Ledgers.MAX_ENTRY_BYTES;
+    static final int MAX_BYTES = PREFIX_BYTES + MAX_BODY_BYTES;
     private static final int HEAD_BYTES = PREFIX_BYTES + MIN_BODY_BYTES;
 
     /** The note that a ledger's writer is to be refused. */
@@ -35,8 +36,8 @@ final class Records {
 
     private static final int RANGE_OFFSET = PREFIX_BYTES + 2 * Long.BYTES;
 
-    /** Where a record's body is, and how it starts. {@code from} and {@code to} mean something only in a note. */
-    record Head(long bodyPosition, int bodyBytes, long entryId, long from, long to) {
+    /** Where a record's body is, and how it starts. The last three fields mean something only in a note. */
+    record Head(long bodyPosition, int bodyBytes, long entryId, long highestId, long from, long to) {
         long end() {
             return bodyPosition + bodyBytes;
         }
@@ -51,8 +52,12 @@ final class Records {
 
     private Records() {}
 
-    static ByteBuf note(long ledgerId, long kind, long from, long to) {
-        return Unpooled.copyLong(ledgerId, kind, from, to);
+    static ByteBuf fencedNote() {
+        return Unpooled.copyLong(-1, FENCED, 0, 0);
+    }
+
+    static ByteBuf syncedNote(long highestId, long from, long to) {
+        return Unpooled.copyLong(highestId, SYNCED, from, to);
     }
 
     static boolean isBodyLength(int bytes) {
@@ -84,8 +89,14 @@ final class Records {
                 position + PREFIX_BYTES,
                 length,
                 head.getLong(PREFIX_BYTES + Long.BYTES),
+                head.getLong(PREFIX_BYTES),
                 head.getLong(RANGE_OFFSET),
                 head.getLong(RANGE_OFFSET + Long.BYTES)));
+    }
+
+    /** Returns the next position at which a record may start. No prefix is all zeros, so a hole is passed over quickly. */
+    static long nextTryAfter(FileWindow file, long position) throws IOException {
+        return Math.max(position + 1, file.skipZeros(position + 1) - PREFIX_BYTES);
     }
 
     private static int checksum(long position, int length, ByteBuffer bodyStart) {

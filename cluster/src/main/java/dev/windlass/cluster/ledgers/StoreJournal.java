@@ -45,7 +45,7 @@ final class StoreJournal {
                     if (entry.isPresent()) {
                         store.load(entry.get());
                     }
-                    position = head == null ? position + 1 : head.end();
+                    position = head == null ? Records.nextTryAfter(earlier, position) : head.end();
                 }
             }
             checkpoint();

@@ -29,6 +29,7 @@ final class StoredLedger {
     /** Where this run's records begin, or -1 until the file has been scanned for the first. */
     private long runStart = -1;
 
+    private long highestIdOfRun = -1;
     private boolean fenced;
     private boolean mayBeFenced = true;
 
@@ -55,6 +56,7 @@ final class StoredLedger {
     /** Adds an entry whether or not the ledger is fenced. */
     synchronized void restore(ByteBuf entry) throws IOException {
         long position = appendRecord(entry);
+        highestIdOfRun = Math.max(highestIdOfRun, Entries.entryIdOf(entry));
         if (scan != null) {
             scan.index().add(Entries.entryIdOf(entry), position, entry.readableBytes());
         }
@@ -64,7 +66,7 @@ final class StoredLedger {
     synchronized CompletableFuture<Void> fence() throws IOException {
         prepareToAppend();
         if (!fenced) {
-            appendRecord(Records.note(id, Records.FENCED, 0, 0));
+            appendRecord(Records.fencedNote());
             fenced = true;
         }
         return file.sync();
@@ -76,16 +78,20 @@ final class StoredLedger {
 
     /** Waits until all entries so far are durable, and notes that in the file. */
     void checkpoint() throws IOException, InterruptedException {
-        long end;
+        ByteBuf note;
         CompletableFuture<Void> synced;
         synchronized (this) {
-            end = file.end();
+            note = Records.syncedNote(highestIdOfRun, runStart, file.end());
             synced = file.sync();
         }
         Futures.await(synced);
         synchronized (this) {
             if (!file.isDeleted()) {
-                appendRecord(Records.note(id, Records.SYNCED, runStart, end));
+                boolean wasReleased = !file.isOpen();
+                appendRecord(note);
+                if (wasReleased) {
+                    file.close();
+                }
             }
         }
     }
@@ -95,7 +101,9 @@ final class StoredLedger {
         LedgerScan found = scan();
         if (!found.index().has(entryId)) {
             requireWhole(found);
-            throw new NoEntryException(id, entryId);
+            throw found.mayHaveLost(entryId)
+                    ? new DamagedEntryException(id, entryId)
+                    : new NoEntryException(id, entryId);
         }
         int length = found.index().lengthOf(entryId);
         ByteBuf entry = DirectBuffers.POOL.directBuffer(length);

@@ -156,12 +156,13 @@ class BadDiskTest {
     }
 
     /** If they denied the entry, they would outvote the only node that has it. */
-    @Test
-    void twoDamagedCopiesOfItsLastEntryDoNotCutALedgerShort() throws Exception {
+    @ParameterizedTest
+    @EnumSource(names = {"ENTRY_ID", "CHECKSUM"})
+    void twoDamagedCopiesOfItsLastEntryDoNotCutALedgerShort(Part damaged) throws Exception {
         long ledgerId = write(cluster.node(0), 10).id();
         cluster.stop(0, 1, 2);
         for (int node : new int[] {0, 1}) {
-            cluster.flipBit(node, Samples.storedIds(ledgerId, 10), Part.CHECKSUM.offset);
+            cluster.flipBit(node, Samples.storedIds(ledgerId, 10), damaged.offset);
         }
 
         cluster.start(0, 1);

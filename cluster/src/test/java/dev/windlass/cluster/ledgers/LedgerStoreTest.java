@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import static dev.windlass.cluster.ledgers.Samples.stored;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cluster.disk.DurableFiles;
@@ -10,19 +11,24 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
 import org.apache.bookkeeper.bookie.Bookie.NoLedgerException;
 import org.apache.bookkeeper.bookie.BookieException.LedgerFencedException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -96,17 +102,81 @@ class LedgerStoreTest {
             byte[] damaged = whole.clone();
             damaged[position] ^= (byte) (1 << position % Byte.SIZE);
             Files.write(fileOf(LEDGER), damaged);
-            boolean inHead = position % recordBytes < Records.PREFIX_BYTES + Records.MIN_BODY_BYTES;
             try (LedgerStore store = open()) {
                 for (Sent entry : entries) {
                     if (entry.entryId() == position / recordBytes) {
                         assertThatThrownBy(() -> store.read(LEDGER, entry.entryId()))
-                                .isInstanceOf(inHead ? NoEntryException.class : DamagedEntryException.class);
+                                .isInstanceOf(DamagedEntryException.class);
                     } else {
                         assertHoldsOrDenies(store, entry, true);
                     }
                 }
+                assertThatThrownBy(() -> store.read(LEDGER, entries.size())).isInstanceOf(NoEntryException.class);
             }
+        }
+    }
+
+    /** Once in 256 times, the next record begins with the very byte that a torn head lacks. */
+    @Test
+    void aTornHeadIsNotCompletedByTheNextRecord() throws Exception {
+        int keptBytes = Records.PREFIX_BYTES + Records.MIN_BODY_BYTES - 1;
+        Sent torn = new Sent(LEDGER, 0, 2 * LARGE);
+        try (LedgerStore store = open()) {
+            store.restore(torn.entry()).join();
+        }
+        byte[] whole = Files.readAllBytes(fileOf(LEDGER));
+        Files.write(fileOf(LEDGER), Arrays.copyOf(whole, keptBytes));
+        Sent next = LongStream.range(1, Long.MAX_VALUE)
+                .mapToObj(id -> new Sent(LEDGER, id, LARGE))
+                .filter(entry -> Records.prefix(keptBytes, entry.entry()).get(0) == whole[keptBytes])
+                .findFirst()
+                .orElseThrow();
+
+        try (LedgerStore store = open()) {
+            store.restore(next.entry()).join();
+        }
+
+        try (LedgerStore store = open()) {
+            assertHoldsOrDenies(store, next, true);
+            assertThatThrownBy(() -> store.read(LEDGER, torn.entryId())).isInstanceOf(NoEntryException.class);
+        }
+    }
+
+    /** The system may drop the bytes of a failed sync, and report success for the next. */
+    @Test
+    void afterOneFailedSyncNothingIsConfirmedAndTheJournalIsKept() throws Exception {
+        Sent confirmed = new Sent(LEDGER, 0, SMALL);
+        AtomicBoolean failed = new AtomicBoolean();
+        try (LedgerStore store = new LedgerStore(directory, path -> {
+            if (path.equals(fileOf(LEDGER)) && !failed.getAndSet(true)) {
+                throw new IOException("Input/output error");
+            }
+        })) {
+            store.restore(confirmed.entry()).join();
+            assertThatIOException().isThrownBy(store::checkpoint);
+
+            assertThatIOException().isThrownBy(() -> store.restore(stored(LEDGER + 1, 0, SMALL)));
+            assertThatIOException().isThrownBy(() -> store.fence(LEDGER));
+            assertThatIOException().isThrownBy(store::requireHealthy);
+        }
+        Files.write(fileOf(LEDGER), new byte[(int) Files.size(fileOf(LEDGER))]);
+
+        try (LedgerStore store = open()) {
+            assertHoldsOrDenies(store, confirmed, true);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aCheckpointOfManyLedgersLeavesNoMoreFilesOpenThanTheLimit() throws Exception {
+        try (LedgerStore store = open()) {
+            for (long ledgerId = 2; ledgerId < 3 * LedgerStore.MAX_OPEN_FILES; ledgerId++) {
+                store.load(stored(ledgerId, 0, SMALL));
+            }
+
+            store.checkpoint();
+
+            assertThat(openFiles()).isBetween(1L, (long) LedgerStore.MAX_OPEN_FILES);
         }
     }
 
@@ -243,6 +313,18 @@ class LedgerStoreTest {
         LedgerStore store = new LedgerStore(directory, _ -> {});
         store.recover();
         return store;
+    }
+
+    private long openFiles() throws IOException {
+        long count = 0;
+        for (Path descriptor : DurableFiles.list(Path.of("/proc/self/fd"))) {
+            try {
+                count += Files.readSymbolicLink(descriptor).startsWith(directory.toRealPath()) ? 1 : 0;
+            } catch (NoSuchFileException _) {
+                // It has been closed since it was listed.
+            }
+        }
+        return count;
     }
 
     private Path fileOf(long ledgerId) {
