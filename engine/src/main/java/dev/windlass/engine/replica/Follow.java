@@ -3,8 +3,8 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.protocol.Progress;
-import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Request;
+import dev.windlass.engine.wire.Rpc;
 
 /**
  * Asks a partition's owner how far its state journal reaches, and to say so again after each pass. The records themselves are read
@@ -45,6 +45,11 @@ public record Follow(int partition, int follower) implements Request<Follow.End>
         }
     }
 
-    /** Comes before the owner reports a pass, and so before its commit. */
-    public record Moved(int partition, End end) implements Message {}
+    /** Arrives before the owner reports a pass, and so before its commit. The follower's network thread confirms it. */
+    public record Moved(int partition, End end) implements Request<Request.Done> {
+        @Override
+        public long doubtAfterMillis() {
+            return Rpc.LATE_MILLIS;
+        }
+    }
 }

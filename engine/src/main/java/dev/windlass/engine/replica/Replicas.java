@@ -9,6 +9,7 @@ import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.LocalCopies;
 import dev.windlass.engine.read.QueryQueue;
+import dev.windlass.engine.wire.Request;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -54,7 +56,10 @@ public final class Replicas implements LocalCopies {
         held.forEach(this::replicaOf);
         this.loading = new Permits(node.fibers(), node.platform().scheduler().cores() + 1);
         this.preloader = new Preloader(node, loading, new TreeMap<>(replicas));
-        node.rpc().serveNotices(Follow.Moved.class, (_, moved) -> noteMoved(moved));
+        node.rpc().serveAside(Follow.Moved.class, moved -> {
+            node.fibers().spawn(() -> noteMoved(moved));
+            return CompletableFuture.completedFuture(new Request.Done());
+        });
         node.fibers().spawn(this::keepPagesSpare);
     }
 

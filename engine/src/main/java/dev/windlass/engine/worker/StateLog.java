@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
@@ -20,6 +21,7 @@ import dev.windlass.engine.replica.Upkeep;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
+import dev.windlass.engine.wire.Rpc;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -30,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The owner's side of one partition's carried state: it writes the journal from which every {@link Replica} follows.
@@ -38,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * long past, it never changes while it is written, so it holds nothing up.
  */
 final class StateLog {
+    private static final Logger LOG = LoggerFactory.getLogger(StateLog.class);
+
     private final NodeContext node;
     private final Journal journal;
     private final Replica replica;
@@ -118,6 +124,29 @@ final class StateLog {
         followers.forEach(follower -> node.rpc().tell(follower, new Follow.Moved(state.partition(), end())));
     }
 
+    /**
+     * The report of a pass could overtake a notice, and a cut would then leave the standby without a window that is published.
+     * So the standby that readers turn to gets a moment to confirm it, unless it is known to be late.
+     */
+    private void tellFollowersAndWait() {
+        Follow.Moved moved = new Follow.Moved(state.partition(), end());
+        int standby = node.view().followers().nodes()[state.partition()];
+        boolean waits = followers.contains(standby)
+                && !node.rpc().isLate(standby)
+                && !node.view().isDown(standby)
+                && !node.view().isSlow(standby);
+        followers.stream()
+                .filter(follower -> !waits || follower != standby)
+                .forEach(follower -> node.rpc().tell(follower, moved));
+        if (waits) {
+            try {
+                node.rpc().call(standby, moved, Rpc.LATE_MILLIS, () -> true);
+            } catch (EngineException e) {
+                LOG.debug("The standby of partition {} may lack its last pass: {}", state.partition(), e.getMessage());
+            }
+        }
+    }
+
     /** A plan keeps a restore's changes before they have been made, so its base then says nothing about the journal. */
     private Follow.End end() {
         Progress progress = node.view().progress();
@@ -160,7 +189,7 @@ final class StateLog {
             node.fibers().await(lastAppend);
         }
         lastPass = Version.afterPass(batch.lastWindow(), batch.pass());
-        tellFollowers();
+        tellFollowersAndWait();
     }
 
     private void append(StateRecord record, byte[] bytes) {
