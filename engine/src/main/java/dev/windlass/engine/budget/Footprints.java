@@ -19,7 +19,6 @@ public final class Footprints {
     private static final String KEY = "footprints";
     private static final StoredFormat<Stored> FORMAT =
             new StoredFormat<>("partitions' sizes", Stored.class, "PartitionSizes");
-    private static final long STORE_MILLIS = 1_000;
 
     private final Fibers fibers;
     private final Metadata metadata;
@@ -66,7 +65,7 @@ public final class Footprints {
     /** Runs until it is cancelled. */
     public void keepStored() {
         while (true) {
-            fibers.sleep(STORE_MILLIS);
+            fibers.sleep(Fibers.HOUSEKEEPING_MILLIS);
             long[] sizes = all().stream().mapToLong(Footprint::pageBytes).toArray();
             if (!known.isEmpty()
                     && IntStream.range(0, sizes.length)

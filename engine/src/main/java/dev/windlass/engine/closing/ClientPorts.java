@@ -3,6 +3,7 @@ package dev.windlass.engine.closing;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.Network.PortState;
+import dev.windlass.engine.wire.Rpc;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -12,8 +13,6 @@ import java.util.Optional;
  * voter does so from the moment of a crash, so the next coordinator knows of it too.
  */
 public final class ClientPorts {
-    private static final long PAUSE_MILLIS = 250;
-
     /** What a port has done since a monotonic time. */
     record Finding(PortState state, long since) {}
 
@@ -42,7 +41,7 @@ public final class ClientPorts {
         while (fibers.now() < watchedUntil.getOrDefault(node, 0L)) {
             Finding found = new Finding(fibers.await(network.tryClientPort(node)), fibers.now());
             findings.merge(node, found, (known, _) -> known.state() == found.state() ? known : found);
-            fibers.sleep(PAUSE_MILLIS);
+            fibers.sleep(Rpc.PING_MILLIS);
         }
         watchedUntil.remove(node);
         findings.remove(node);

@@ -6,6 +6,7 @@ import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Copy;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares the next plan while the present one runs: it keeps standbys in place, and warms the takers of handovers. */
 final class Placement {
-    /** A review reads every node's report, so it is not made for each. */
-    private static final long REVIEW_MILLIS = 250;
-
     /** Longer than a restart takes, so that a restart makes no new copies. */
     private static final long WAIT_FOR_RETURN_MILLIS = 60_000;
 
@@ -92,8 +90,9 @@ final class Placement {
 
     /** Brings the duties up to date with the stored plan and the latest reports. */
     void review(Plan plan) {
+        // A review reads every node's report, so one in each round is enough.
         // A member that has just died must not lose its place before the plan that says so.
-        if ((isReviewed(plan) && sinceReview.isWithin(REVIEW_MILLIS))
+        if ((isReviewed(plan) && sinceReview.isWithin(Directive.roundMillis(roster.lineup())))
                 || !plan.members().stream().allMatch(roster::isLive)) {
             return;
         }

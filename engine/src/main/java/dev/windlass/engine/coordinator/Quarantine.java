@@ -6,7 +6,9 @@ import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.health.Timings;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Probe;
 import dev.windlass.engine.protocol.SlowNode;
 import java.util.Arrays;
 import java.util.List;
@@ -34,9 +36,6 @@ final class Quarantine {
     private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
     private static final int FIRST_PROBATION_ROUNDS = 40;
     private static final int MAX_PROBATION_ROUNDS = 1_280;
-
-    /** A longer gap between two rounds is one pause or an outage of the metadata store, and no sign of slowness. */
-    private static final int MAX_OWN_ROUNDS_AT_ONCE = 4;
 
     private final Roster roster;
     private final int self;
@@ -125,7 +124,9 @@ final class Quarantine {
 
     /** A coordinator that is slow makes few rounds and finds all others late, and neither may count in its own favour. */
     private void keepScore(int node, Case known, boolean looksSlow) {
-        long rounds = node == self ? Math.min(sinceLastRound.elapsed(), MAX_OWN_ROUNDS_AT_ONCE) : 1;
+        // A longer gap between two rounds is one pause or an outage of the metadata store, and no sign of slowness.
+        long mostRounds = Math.ceilDiv(Probe.LIMIT_MILLIS, Directive.roundMillis(roster.lineup()));
+        long rounds = node == self ? Math.min(sinceLastRound.elapsed(), mostRounds) : 1;
         known.score = Math.max(0, known.score + (looksSlow ? rounds : -rounds));
         long limit = tolerance.next() * (node == self ? 1 : roster.patience().factor());
         if (looksSlow && known.score > limit) {

@@ -21,6 +21,9 @@ public final class Fibers {
     /** A time-out that never runs out. */
     public static final long FOREVER = Long.MAX_VALUE;
 
+    /** How often a fiber looks for work that nothing waits for, such as deleting what has expired. */
+    public static final long HOUSEKEEPING_MILLIS = 1_000;
+
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long SHORT_PAUSE_MILLIS = 500;
 

@@ -1,6 +1,7 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.protocol.NodeContext;
@@ -28,8 +29,6 @@ final class Decisions implements AutoCloseable {
 
     /** Keys are kept a little longer than promised, because a verdict is decided before a client hears it. */
     private static final int SLACK_DIVISOR = 16;
-
-    private static final long TIDY_MILLIS = 1_000;
 
     private final NodeContext node;
     private final KeyRoom room;
@@ -110,7 +109,7 @@ final class Decisions implements AutoCloseable {
     private void keepRuns() {
         while (true) {
             Expiry _ = node.fibers().retry(this::tidyRuns, Decisions::logFailure);
-            node.fibers().sleep(TIDY_MILLIS);
+            node.fibers().sleep(Fibers.HOUSEKEEPING_MILLIS);
         }
     }
 

@@ -12,11 +12,9 @@ import dev.windlass.engine.wire.Gate;
  * {@link Admission} counts only those that it has let in, while every other node may send its own, and send them again.
  */
 public final class Intake implements Gate<Submit> {
-
     /** A batch that is being logged is there as rows, as its journal's record, and as that record's entries. */
     private static final int COPIES = 3;
 
-    private static final long WAIT_MILLIS = 1_000;
     private static final String FULL = "is full of batches that are waiting for a verdict";
 
     /** The fiber that waits for the verdict. */
@@ -52,7 +50,7 @@ public final class Intake implements Gate<Submit> {
             // Even this is refused only for now, since a larger node may have accepted the batch before.
             throw refusal(request, "needs more --memory for a batch of this size");
         }
-        if (!room.tryResize(bytes) && !node.fibers().awaitDone(room.growWhenFree(bytes), WAIT_MILLIS)) {
+        if (!room.tryResize(bytes) && !node.fibers().awaitDone(room.growWhenFree(bytes), MemoryAccount.WAIT_MILLIS)) {
             throw refusal(request, FULL);
         }
     }

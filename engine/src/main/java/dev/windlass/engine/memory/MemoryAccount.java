@@ -23,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
  * </ol>
  */
 public final class MemoryAccount {
+    /** How long a client's call waits for room in the engine before it is refused. */
+    public static final long WAIT_MILLIS = 1_000;
+
     /** The rest is for the collector to work in. */
     private static final double RESERVABLE_SHARE = 0.8;
 

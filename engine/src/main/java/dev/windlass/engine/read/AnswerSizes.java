@@ -18,8 +18,6 @@ public final class AnswerSizes {
     /** An answer is there as rows, and once more: as a frame, or as what a reader makes of it. */
     private static final int COPIES = 2;
 
-    private static final long WAIT_MILLIS = 1_000;
-
     /** One large answer is remembered for some hundred small ones. */
     private static final double KEPT_SHARE = 0.98;
 
@@ -34,7 +32,10 @@ public final class AnswerSizes {
 
     /** Waits a little for room for the answers to some requests, or throws. */
     public void awaitRoom(CallMemory memory, String query, List<PartitionRows> requests) {
-        memory.awaitRoom((long) (bytesPerAskedRow.getOrDefault(query, 0.0) * rowsOf(requests)), fibers, WAIT_MILLIS);
+        memory.awaitRoom(
+                (long) (bytesPerAskedRow.getOrDefault(query, 0.0) * rowsOf(requests)),
+                fibers,
+                MemoryAccount.WAIT_MILLIS);
     }
 
     /** Learns from answers, also from those that will be dropped, and returns what to count for them. */

@@ -2,6 +2,7 @@ package dev.windlass.engine.read;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Request;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 public final class ExportSeats {
     public static final int SEATS = 40;
 
-    private static final long WAIT_MILLIS = 1_000;
     private static final long RENEWAL_MILLIS = 2_000;
     private static final long LEASE_MILLIS = 3 * RENEWAL_MILLIS;
 
@@ -63,7 +63,9 @@ public final class ExportSeats {
     private Request.Done give(TakeSeat request) {
         expiries.values().removeIf(expiry -> expiry <= node.fibers().now());
         if (!request.running()
-                && !left.await(() -> expiries.size() < SEATS || expiries.containsKey(request.export()), WAIT_MILLIS)) {
+                && !left.await(
+                        () -> expiries.size() < SEATS || expiries.containsKey(request.export()),
+                        MemoryAccount.WAIT_MILLIS)) {
             throw new EngineException(
                     EngineException.Reason.OVERLOADED,
                     "The cluster is already running its limit of " + SEATS + " exports");

@@ -2,6 +2,7 @@ package dev.windlass.engine.replica;
 
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
+import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
@@ -25,8 +26,6 @@ import java.util.stream.Collectors;
 
 /** All of this node's replicas, and the standbys among them. */
 public final class Replicas implements LocalCopies {
-    private static final long RESERVE_MILLIS = 1_000;
-
     /** A node keeps this share of its pages spare, so that a window's growth never waits for the system. */
     private static final int USED_BYTES_PER_SPARE_BYTE = 16;
 
@@ -222,7 +221,7 @@ public final class Replicas implements LocalCopies {
     private void keepPagesSpare() {
         PagePool pages = node.platform().pages();
         while (true) {
-            node.fibers().sleep(RESERVE_MILLIS);
+            node.fibers().sleep(Fibers.HOUSEKEEPING_MILLIS);
             Map<Integer, Long> bytesByOwner = new HashMap<>();
             standbys.keySet().stream()
                     .filter(partition -> replicaOf(partition).memory().isEmpty())

@@ -10,8 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * call on them is slow, so an idle cluster sends nothing.
  */
 final class Reachability {
-    private static final long PING_MILLIS = 250;
-
     /** Counting pings and not time means that a pause of this node accuses nobody. */
     private static final int UNREACHABLE_AFTER_PINGS = 5;
 
@@ -38,7 +36,7 @@ final class Reachability {
             fibers.spawn(() -> {
                 while (doubt.equals(doubts.get(node))) {
                     ping.run();
-                    fibers.sleep(PING_MILLIS);
+                    fibers.sleep(Rpc.PING_MILLIS);
                     doubt.unanswered().incrementAndGet();
                 }
             });

@@ -23,6 +23,9 @@ public final class Rpc {
     /** A node's network thread answers within this time, unless something is wrong. A reader then tries elsewhere. */
     public static final long LATE_MILLIS = 40;
 
+    /** How often a node that is in doubt is tried again. */
+    public static final long PING_MILLIS = 250;
+
     /** How often a waiting call asks whether it is still wanted. */
     private static final long POLL_MILLIS = 100;
 

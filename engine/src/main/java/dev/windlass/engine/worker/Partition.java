@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.ingest.Admission;
@@ -27,7 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Partition {
     private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
-    private static final long TIDY_MILLIS = 1_000;
 
     private final NodeContext node;
     private final Shared shared;
@@ -162,7 +162,7 @@ final class Partition {
 
     private void keepTidy(Runnable tidy) {
         while (true) {
-            node.fibers().sleep(TIDY_MILLIS);
+            node.fibers().sleep(Fibers.HOUSEKEEPING_MILLIS);
             try {
                 tidy.run();
             } catch (EngineException e) {
