@@ -1,6 +1,7 @@
 package dev.windlass.api;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads one published window, and only that one, however many follow it. Any thread may call it. A call blocks until
@@ -33,5 +34,13 @@ public interface PublishedWindow {
             row = ask(query, row).getFirst();
         }
         return row;
+    }
+
+    /**
+     * Like {@link #follow}, but in a cluster it returns at once. The future may complete on one of the network's threads, so what
+     * depends on it must not wait.
+     */
+    default CompletableFuture<Rows> followAsync(Query query, Rows start) {
+        return CompletableFuture.completedFuture(follow(query, start));
     }
 }

@@ -6,10 +6,20 @@ package dev.windlass.api;
  * @param routing how {@link PublishedWindow#ask} picks the partition for each row of a request
  */
 public record Query(String name, Routing routing, Handler handler) implements Declaration {
-    /** Holds up the partition while it runs, so it answers in pages of at most a few megabytes. */
+    /**
+     * May run beside a step of a later window, and beside other queries. The partition's next pass waits for it, so it answers in
+     * pages of at most a few megabytes.
+     */
     @FunctionalInterface
     public interface Handler {
         /** Answers the rows of a request that were routed to this partition. The request must not be changed. */
         Rows answer(Rows request, PartitionView state);
     }
+
+    /**
+     * Reads a few rows of tables, and no archive, and never waits. When it is {@linkplain PublishedWindow#follow followed} it runs
+     * on the network's own threads, which saves most of a step's cost. A slow one would make its node seem dead.
+     */
+    @FunctionalInterface
+    public interface BriefHandler extends Handler {}
 }

@@ -5,6 +5,7 @@ import dev.windlass.api.Rows;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -64,6 +65,15 @@ public interface Engine {
     /** Reads the {@linkplain #latestWindow latest window}. The read may be tried on an earlier one first, and discarded. */
     default <T> T readLatest(Function<PublishedWindow, T> read) {
         return read.apply(open(latestWindow().orElseThrow(EngineException::nonePublished)));
+    }
+
+    /**
+     * Reads a window, or else the latest, without blocking: {@code read} may only {@linkplain PublishedWindow#followAsync follow}
+     * rows. Like {@link #readLatest}, it may be tried twice. It and whatever depends on the future may run on the network's threads.
+     */
+    default <T> CompletableFuture<T> readAsync(
+            OptionalLong window, Function<PublishedWindow, CompletableFuture<T>> read) {
+        return window.isPresent() ? read.apply(open(window.getAsLong())) : readLatest(read);
     }
 
     /** Hands over the accepted records of a published window, in no particular order, on the calling thread. */

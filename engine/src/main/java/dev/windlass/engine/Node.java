@@ -143,6 +143,13 @@ public final class Node implements Engine {
     }
 
     @Override
+    public <T> CompletableFuture<T> readAsync(
+            OptionalLong window, Function<PublishedWindow, CompletableFuture<T>> read) {
+        turnAwayIfSlow();
+        return reads.readAsync(window, read);
+    }
+
+    @Override
     public void readInput(long window, Consumer<Rows> consumer) {
         turnAwayIfSlow();
         reads.readInput(window, consumer);

@@ -64,7 +64,7 @@ public final class LookupsBenchmark {
         figures.forEach(run.out()::println);
     }
 
-    /** Half are any of the preload. The others are ends of the links that are being sent, so some are very busy and some unseen. */
+    /** Half are any of the preload. The others are ends of the links of this window or the last, so some are very busy and some unseen. */
     private String account(long number) {
         long bits = Scramble.draw(preloaded, number);
         if (number % 2 == 0) {
@@ -74,7 +74,9 @@ public final class LookupsBenchmark {
                 System.currentTimeMillis() - plan.startMs(plan.measured().getFirst());
         TrafficWindow sent = plan.measured()
                 .get(Math.clamp(
-                        sinceStartMs / plan.windowMs(), 0, plan.measured().size() - 1))
+                        sinceStartMs / plan.windowMs() - (number % 8 < 6 ? 1 : 0),
+                        0,
+                        plan.measured().size() - 1))
                 .traffic();
         long link = sent.link((int) Scramble.below(bits, sent.links()));
         return plan.account(number % 4 == 1 ? Link.src(link) : Link.dst(link));

@@ -10,6 +10,7 @@ import dev.windlass.components.read.Labels;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Reads labels and sizes from any job that has an {@link AccountLayout}. */
@@ -39,10 +40,7 @@ public class LabelReader implements ComponentsReader {
     @Override
     public final Labels lookup(AccountIds accounts) {
         if (accounts.size() == 1) {
-            return locate(accounts.get(0))
-                    .map(Located::root)
-                    .map(root -> new Labels(accounts, AccountIds.of(root.label()), new long[] {root.size()}))
-                    .orElseGet(() -> new Labels(accounts, accounts, new long[1]));
+            return labelsOf(accounts, locate(accounts.get(0)));
         }
         // Row 0 stands for the label of an unseen account.
         Rows roots = new Rows(3);
@@ -57,6 +55,17 @@ public class LabelReader implements ComponentsReader {
                 .mapToLong(root -> roots.get(root, Climber.SIZE))
                 .toArray();
         return new Labels(accounts, labels, sizes);
+    }
+
+    @Override
+    public final CompletableFuture<Labels> lookupAsync(AccountId account) {
+        return queries.walk.locateAsync(window, account).thenApply(found -> labelsOf(AccountIds.of(account), found));
+    }
+
+    private static Labels labelsOf(AccountIds one, Optional<Located> found) {
+        return found.map(Located::root)
+                .map(root -> new Labels(one, AccountIds.of(root.label()), new long[] {root.size()}))
+                .orElseGet(() -> new Labels(one, one, new long[1]));
     }
 
     @Override

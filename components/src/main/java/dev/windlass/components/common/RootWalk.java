@@ -11,6 +11,7 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Finds one account's root with a row that goes from partition to partition, and returns only at the end. */
 final class RootWalk {
@@ -27,7 +28,7 @@ final class RootWalk {
     /** The account's address until it is found. */
     private static final long NOWHERE = -1;
 
-    final Query step = new Query("root-walk", Routing.BY_ADDRESS, this::step);
+    final Query step = new Query("root-walk", Routing.BY_ADDRESS, (Query.BriefHandler) this::step);
 
     private final AccountLayout layout;
 
@@ -37,12 +38,23 @@ final class RootWalk {
 
     /** Returns nothing for an account that the window has not seen. */
     Optional<LabelReader.Located> locate(PublishedWindow window, AccountId account) {
+        return outcome(window.follow(step, start(window, account)));
+    }
+
+    CompletableFuture<Optional<LabelReader.Located>> locateAsync(PublishedWindow window, AccountId account) {
+        return window.followAsync(step, start(window, account)).thenApply(RootWalk::outcome);
+    }
+
+    private static Rows start(PublishedWindow window, AccountId account) {
         Rows start = new Rows(WIDTH, 1);
         start.addCopy(AccountIds.of(account).rows(), 0);
         start.set(0, ID, account.key());
         start.set(0, NEXT, Keys.address(Keys.partitionOf(account.key(), window.partitions()), 0));
         start.set(0, ACCOUNT, NOWHERE);
-        Rows end = window.follow(step, start);
+        return start;
+    }
+
+    private static Optional<LabelReader.Located> outcome(Rows end) {
         if (end.get(0, ACCOUNT) == NOWHERE) {
             return Optional.empty();
         }

@@ -1,8 +1,10 @@
 package dev.windlass.components.read;
 
+import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Reads the components of one published window. Calls block, and pass on whatever the window throws. */
 public interface ComponentsReader {
@@ -13,6 +15,9 @@ public interface ComponentsReader {
 
     /** Returns the label and size for each account, in the order asked. */
     Labels lookup(AccountIds accounts);
+
+    /** Like {@link #lookup}, for one account. It does not block, and what depends on the future must not. */
+    CompletableFuture<Labels> lookupAsync(AccountId account);
 
     /**
      * Returns one of {@code parts} disjoint shares of all accounts, numbered from 0, in any order. Each page is fetched

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks of a {@link PageLog} that were last read from its files, so that neighbouring longs cost one read. It takes one
- * page once it is used, in which each block has one possible place. One thread at a time uses it.
+ * page once it is used, in which each block has one possible place. Any thread may use it.
  */
 final class BlockCache {
     private static final long NO_BLOCK = -1;
@@ -33,7 +33,7 @@ final class BlockCache {
         Arrays.fill(blockInPlace, NO_BLOCK);
     }
 
-    long getLong(long offset) {
+    synchronized long getLong(long offset) {
         if (memory == null) {
             memory = pool.take();
         }
@@ -49,7 +49,7 @@ final class BlockCache {
     }
 
     /** Forgets all blocks, and frees the page. */
-    void clear() {
+    synchronized void clear() {
         Arrays.fill(blockInPlace, NO_BLOCK);
         if (memory != null) {
             pool.give(memory);

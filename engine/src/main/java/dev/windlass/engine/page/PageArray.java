@@ -6,11 +6,12 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.windlass.api.Rows;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
  * A growable array of longs, ints or bytes that stays in memory. Elements are zero until they are set. One thread at a
- * time uses it.
+ * time changes it. Others may read elements meanwhile, since growing it moves none.
  */
 public final class PageArray implements AutoCloseable {
     private static final MemorySegment[] NO_PAGES = {};
@@ -34,11 +35,7 @@ public final class PageArray implements AutoCloseable {
     /** Makes the array at least this long. */
     public void reserve(long bytes) {
         while (capacityBytes() < bytes) {
-            if (pageCount == pages.length) {
-                pages = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));
-            }
-            pages[pageCount] = pool.take().fill((byte) 0);
-            pageCount++;
+            addPage();
         }
     }
 
@@ -81,6 +78,13 @@ public final class PageArray implements AutoCloseable {
         return pageAt(offset).get(JAVA_INT_UNALIGNED, offset & offsetMask);
     }
 
+    /** Takes an element beyond the array's end for zero. */
+    public int getIntOrZero(long index) {
+        boolean isThere = index * Integer.BYTES < capacityBytes();
+        VarHandle.acquireFence();
+        return isThere ? getInt(index) : 0;
+    }
+
     public void setInt(long index, int value) {
         long offset = index * Integer.BYTES;
         pageAt(offset).set(JAVA_INT_UNALIGNED, offset & offsetMask, value);
@@ -115,6 +119,21 @@ public final class PageArray implements AutoCloseable {
         }
     }
 
+    /** Tells whether the bytes at an offset are the same as some of an array. */
+    public boolean matches(long offset, byte[] other, int otherOffset, int length) {
+        MemorySegment wanted = MemorySegment.ofArray(other);
+        for (int done = 0; done < length; ) {
+            int start = (int) (offset + done) & offsetMask;
+            int part = Math.min(length - done, offsetMask + 1 - start);
+            int from = otherOffset + done;
+            if (MemorySegment.mismatch(pageAt(offset + done), start, start + part, wanted, from, from + part) >= 0) {
+                return false;
+            }
+            done += part;
+        }
+        return true;
+    }
+
     public void setBytes(long offset, byte[] source, int sourceOffset, int length) {
         for (int done = 0; done < length; ) {
             int start = (int) (offset + done) & offsetMask;
@@ -133,6 +152,18 @@ public final class PageArray implements AutoCloseable {
         for (int page = freed.length - 1; page >= 0; page--) {
             pool.give(freed[page]);
         }
+    }
+
+    /** A reader finds the page only once it is filled. */
+    private void addPage() {
+        if (pageCount == pages.length) {
+            MemorySegment[] longer = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));
+            VarHandle.releaseFence();
+            pages = longer;
+        }
+        pages[pageCount] = pool.take().fill((byte) 0);
+        VarHandle.releaseFence();
+        pageCount++;
     }
 
     private MemorySegment pageAt(long offset) {

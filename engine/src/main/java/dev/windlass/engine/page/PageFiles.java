@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
- * Numbered pages in a series of files, so that the oldest can be deleted. One thread at a time uses it.
+ * Numbered pages in a series of files, so that the oldest can be deleted. Threads may read side by side, but not while another does anything else.
  *
  * <p>A page is stored as <em>blocks</em>, each followed by a checksum of its own, so that a few bytes can be read and checked
  * without the rest. That checksum also covers the block's number and a checksum of all the page's checksums, which only the caller
@@ -126,7 +126,7 @@ final class PageFiles implements AutoCloseable {
         return blockChecksum + pageChecksum + block;
     }
 
-    private Folder.File fileOf(long page) {
+    private synchronized Folder.File fileOf(long page) {
         return open.computeIfAbsent(page / pagesPerFile, number -> folder.open(nameOf(number)));
     }
 

@@ -8,15 +8,15 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Folder;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bytes that are added at one end, dropped at the other, and seldom read. One thread at a time uses it.
+ * Bytes that are added at one end, dropped at the other, and seldom read. One thread at a time changes it. While that only appends,
+ * others may read what it has appended before.
  *
  * <p>A full page does not change, so it can be {@linkplain #spillBefore spilled} to a file once and for all. An image then needs
  * only its checksum, so reopening a log reads none of it, however long it is. Spilled bytes are copied into memory, checked
@@ -31,7 +31,9 @@ public final class PageLog implements AutoCloseable {
     private final int pageShift;
 
     /** Those before {@link #firstInMemory} are spilled. */
-    private final List<Page> pages = new ArrayList<>();
+    private volatile Page[] pages = {};
+
+    private int pageCount;
 
     private long firstPage;
     private long firstInMemory;
@@ -66,6 +68,10 @@ public final class PageLog implements AutoCloseable {
     /** Returns how many of the bytes that are kept are in files. */
     public long spilledBytes() {
         return (firstInMemory - firstPage) << pageShift;
+    }
+
+    public boolean isSpilled(long offset) {
+        return offset >>> pageShift < firstInMemory;
     }
 
     /** Adds the first bytes of an array, or if it throws none. */
@@ -180,7 +186,7 @@ public final class PageLog implements AutoCloseable {
         });
         return new Outline(
                 upTo,
-                pages.subList(0, (int) (last - firstPage)).stream()
+                Arrays.stream(pages, 0, (int) (last - firstPage))
                         .mapToInt(page -> page.checksum)
                         .toArray());
     }
@@ -191,8 +197,7 @@ public final class PageLog implements AutoCloseable {
         end = firstInMemory << pageShift;
         firstPage = firstInMemory - outline.checksums().length;
         for (int checksum : outline.checksums()) {
-            pages.add(new Page());
-            pages.getLast().checksum = checksum;
+            addPage().checksum = checksum;
         }
         append(image.next().bytes(), offsetInPage(outline.end()));
     }
@@ -203,10 +208,6 @@ public final class PageLog implements AutoCloseable {
         dropPages(firstPage, endPage());
         cache.clear();
         files.close();
-    }
-
-    private boolean isSpilled(long offset) {
-        return offset >>> pageShift < firstInMemory;
     }
 
     /** The page must not be spilled. */
@@ -236,11 +237,19 @@ public final class PageLog implements AutoCloseable {
 
     private MemorySegment pageToWrite(long offset) {
         if (offset >>> pageShift == endPage()) {
-            Page added = new Page();
-            added.memory = pool.take();
-            pages.add(added);
+            MemorySegment memory = pool.take();
+            addPage().memory = memory;
         }
         return pageAt(offset);
+    }
+
+    private Page addPage() {
+        if (pageCount == pages.length) {
+            pages = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));
+        }
+        Page added = new Page();
+        pages[pageCount++] = added;
+        return added;
     }
 
     /** Removes pages at either end. */
@@ -248,15 +257,17 @@ public final class PageLog implements AutoCloseable {
         for (long number = Math.max(from, firstInMemory); number < to; number++) {
             pool.give(pageAt(number << pageShift));
         }
-        pages.subList((int) (from - firstPage), (int) (to - firstPage)).clear();
+        int gapEnd = (int) (to - firstPage);
+        System.arraycopy(pages, gapEnd, pages, (int) (from - firstPage), pageCount - gapEnd);
+        pageCount -= (int) (to - from);
     }
 
     private Page page(long number) {
-        return pages.get((int) (number - firstPage));
+        return pages[(int) (number - firstPage)];
     }
 
     private long endPage() {
-        return firstPage + pages.size();
+        return firstPage + pageCount;
     }
 
     private int offsetInPage(long offset) {

@@ -25,6 +25,11 @@ public final class LatestWindow {
     /** Holds each voter to that many questions, however many nodes there are and however much they read. */
     private static final int CLUSTER_ROUNDS_PER_MILLI = 20;
 
+    /** A round costs as much as several lookups. So after one that served many, the next waits a moment for more to gather. */
+    private static final int READS_PER_MILLI_OF_PAUSE = 2;
+
+    private static final int MAX_GATHERING_MILLIS = 2;
+
     private final NodeContext node;
     private final ClusterView view;
     private final Ticker ticker;
@@ -32,8 +37,8 @@ public final class LatestWindow {
     private volatile boolean hasReadRecord;
     private volatile @Nullable Round running;
 
-    /** The outcome of the round after the running one, if any read waits for that. */
-    private @Nullable CompletableFuture<Outcome> next;
+    /** The round after the running one, if any read waits for that. */
+    private @Nullable Next next;
 
     private boolean pausing;
     private long nextRoundAt = Long.MIN_VALUE;
@@ -55,6 +60,12 @@ public final class LatestWindow {
      * @param foundLater whether some voter knew of a later window
      */
     private record Outcome(Publication brought, boolean reachedQuorum, boolean foundLater) {}
+
+    private static final class Next {
+        final CompletableFuture<Void> start = new CompletableFuture<>();
+        final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        int reads;
+    }
 
     private static final class Round {
         final Question question;
@@ -109,23 +120,33 @@ public final class LatestWindow {
                         outcome.reachedQuorum() ? CompletableFuture.completedFuture(outcome.brought()) : spread());
     }
 
+    /**
+     * Completes just before the questions for the waiting reads are sent, or at once if none waits. What is sent then shares their
+     * packets and wakes no further thread.
+     */
+    synchronized CompletableFuture<Void> nextStart() {
+        return next == null ? CompletableFuture.completedFuture(null) : next.start;
+    }
+
     private CompletableFuture<Outcome> nextRound() {
-        CompletableFuture<Outcome> outcome;
+        Next joined;
         synchronized (this) {
-            if (next != null) {
-                return next;
+            joined = next == null ? new Next() : next;
+            next = joined;
+            if (joined.reads++ > 0) {
+                return joined.outcome;
             }
-            outcome = new CompletableFuture<>();
-            next = outcome;
         }
         startRoundIfDue();
-        return outcome;
+        return joined.outcome;
     }
 
     private void startRoundIfDue() {
+        Next due;
         Round round;
         synchronized (this) {
-            if (next == null || running != null || pausing) {
+            due = next;
+            if (due == null || running != null || pausing) {
                 return;
             }
             long now = node.fibers().now();
@@ -134,12 +155,16 @@ public final class LatestWindow {
                 var _ = node.platform().scheduler().timer(nextRoundAt - now).thenRun(this::endPause);
                 return;
             }
-            nextRoundAt = now + node.lineup().count() / CLUSTER_ROUNDS_PER_MILLI;
-            round = new Round(new Question(nextNumber++, view.publication()), next, now);
+            nextRoundAt = now
+                    + Math.max(
+                            Math.min(due.reads / READS_PER_MILLI_OF_PAUSE, MAX_GATHERING_MILLIS),
+                            node.lineup().count() / CLUSTER_ROUNDS_PER_MILLI);
+            round = new Round(new Question(nextNumber++, view.publication()), due.outcome, now);
             running = round;
             next = null;
         }
         ticker.wake();
+        due.start.complete(null);
         ask(round.question);
     }
 
@@ -205,7 +230,7 @@ public final class LatestWindow {
 
     /** The reads that wait for the next round fail too, since that would most likely go the same way. */
     private void giveUp(Round round) {
-        CompletableFuture<Outcome> queued;
+        Next queued;
         synchronized (this) {
             if (!round.equals(running)) {
                 return;
@@ -218,7 +243,7 @@ public final class LatestWindow {
                 "Too few voters have answered this node, so it cannot be sure of the latest window");
         round.outcome.completeExceptionally(failure);
         if (queued != null) {
-            queued.completeExceptionally(failure);
+            queued.outcome.completeExceptionally(failure);
         }
     }
 }

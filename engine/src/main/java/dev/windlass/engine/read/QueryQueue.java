@@ -2,15 +2,17 @@ package dev.windlass.engine.read;
 
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Scheduler;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One partition's queries, which are answered in order. However many of them wait for a loop's step to leave the
- * partition, they hold one thread, so queries to other partitions go ahead. Any thread may use this.
+ * One partition's queries, which are answered in order, beside its loop. However many of them wait, they hold one thread, so queries
+ * to other partitions go ahead. Any thread may use this.
  */
 public final class QueryQueue {
     private final CarriedState state;
@@ -30,6 +32,20 @@ public final class QueryQueue {
         CompletableFuture<Rows> answer = itsTurn.thenApply(due -> state.answer(due, request, window));
         add(() -> itsTurn.complete(query));
         return answer;
+    }
+
+    /** Like {@link #answer}, but a {@linkplain Query.BriefHandler brief} query runs on the calling thread if it need not wait. */
+    CompletableFuture<Rows> answerSoonest(Query query, Rows request, long window) {
+        try {
+            Optional<Rows> atOnce = query.handler() instanceof Query.BriefHandler
+                    ? state.answerAtOnce(query, request, window)
+                    : Optional.empty();
+            return atOnce.isPresent()
+                    ? CompletableFuture.completedFuture(atOnce.get())
+                    : answer(query, request, window);
+        } catch (EngineException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     private synchronized void add(Runnable query) {

@@ -17,6 +17,7 @@ import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.state.CarriedState;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -82,6 +83,22 @@ public final class Reads {
         return read.apply(routed(node.fibers().join(found)));
     }
 
+    /** Like {@link #readLatest} and {@link #open}, for a read that never waits. Any thread may call this. */
+    public <T> CompletableFuture<T> readAsync(
+            OptionalLong named, Function<PublishedWindow, CompletableFuture<T>> read) {
+        if (named.isPresent()) {
+            return readable(named.getAsLong(), node.settings().keptWindows())
+                    .thenCompose(epoch -> read.apply(routed(named.getAsLong(), epoch)));
+        }
+        Publication known = view.publication();
+        CompletableFuture<Publication> found = latest.find();
+        if (known.window() == CarriedState.NO_WINDOW) {
+            return found.thenCompose(first -> read.apply(routed(first)));
+        }
+        CompletableFuture<T> early = latest.nextStart().thenCompose(_ -> read.apply(routed(known)));
+        return found.thenCompose(later -> later.window() == known.window() ? early : read.apply(routed(later)));
+    }
+
     /** Runs a read now, and keeps what it returns or throws for later. */
     private static <T> Supplier<T> outcomeOf(Supplier<T> read) {
         try {
@@ -122,7 +139,12 @@ public final class Reads {
 
             @Override
             public Rows follow(Query query, Rows start) {
-                return super.follow(query, node.fibers().join(walks.walk(window, epoch, query.name(), start)));
+                return node.fibers().join(followAsync(query, start));
+            }
+
+            @Override
+            public CompletableFuture<Rows> followAsync(Query query, Rows start) {
+                return walks.follow(window, epoch, query, start);
             }
 
             @Override

@@ -8,17 +8,19 @@ import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Rpc;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fast way to {@linkplain PublishedWindow#follow follow} a row: each node takes it as far as its own copies go, and sends it
- * straight on to a holder of the next partition. Nothing here waits or retries. At any obstacle the row goes back as it is, to be
- * taken further by calls. Any thread may use this.
+ * {@linkplain PublishedWindow#follow Follows} rows. Each node takes a row as far as its own copies go, and sends it straight on to a
+ * holder of the next partition, without a fiber. Nothing on that way waits or retries. At any obstacle the row goes back as it is,
+ * and its origin takes it further by calls. Any thread may use this.
  */
 public final class Walks {
     /** Ends a walk that goes round in circles after its caller has gone. */
@@ -26,6 +28,11 @@ public final class Walks {
 
     /** A larger row would hold up the small messages that share its lane. */
     private static final int MAX_ROW_BYTES = 64 << 10;
+
+    /** On a busy node all walks are slow, and repeating them by calls would make it busier. */
+    private static final int LATE_AFTER_USUAL_TIMES = 4;
+
+    private static final double WEIGHT_OF_LAST_WALK = 1.0 / 32;
 
     private final NodeContext node;
     private final LocalCopies copies;
@@ -36,6 +43,9 @@ public final class Walks {
     /** Starts at random, so that the end of an earlier process's walk matches none. */
     private final AtomicLong nextNumber;
 
+    /** How long the last few dozen walks took that came back. Updates race, which an estimate can bear. */
+    private volatile double usualMillis;
+
     /** What stays the same during a walk. The epoch is as in {@link Ask}. */
     public record Route(int origin, long number, long epoch, long window, String query) {}
 
@@ -45,26 +55,39 @@ public final class Walks {
     /** Brings a row back to its origin. */
     public record Walked(long number, Rows row) implements Message {}
 
-    private record UnderWay(long startedAt, Rows start, CompletableFuture<Rows> result) {}
+    private static final class UnderWay {
+        final Route route;
+        final Query query;
+        final Rows start;
+        final long startedAt;
+        final CompletableFuture<Rows> result = new CompletableFuture<>();
+        final AtomicBoolean isCalling = new AtomicBoolean();
+
+        UnderWay(Route route, Query query, Rows start, long startedAt) {
+            this.route = route;
+            this.query = query;
+            this.start = start;
+            this.startedAt = startedAt;
+        }
+    }
 
     Walks(NodeContext node, LocalCopies copies, Holders holders) {
         this.node = node;
         this.copies = copies;
         this.holders = holders;
         this.nextNumber = new AtomicLong(node.fibers().random().nextLong());
-        this.ticker = new Ticker(node.fibers(), this::giveUpLateWalks, () -> !underWay.isEmpty());
+        this.ticker = new Ticker(node.fibers(), this::repeatLateWalks, () -> !underWay.isEmpty());
         node.rpc().serveNoticesAside(Walk.class, (_, walk) -> goOn(walk, /* mayForward= */ false));
         node.rpc().serveNoticesAside(Walked.class, (_, walked) -> end(walked));
     }
 
-    /** Returns the row as far as it has got. */
-    CompletableFuture<Rows> walk(long window, long epoch, String query, Rows start) {
-        Route route = new Route(node.id(), nextNumber.getAndIncrement(), epoch, window, query);
-        CompletableFuture<Rows> result = new CompletableFuture<>();
-        underWay.put(route.number(), new UnderWay(node.fibers().now(), start, result));
+    CompletableFuture<Rows> follow(long window, long epoch, Query query, Rows start) {
+        Route route = new Route(node.id(), nextNumber.getAndIncrement(), epoch, window, query.name());
+        UnderWay walk = new UnderWay(route, query, start, node.fibers().now());
+        underWay.put(route.number(), walk);
         ticker.wake();
         goOn(new Walk(route, 0, start), /* mayForward= */ true);
-        return result;
+        return walk.result;
     }
 
     /** A row that was sent here in vain is not forwarded, since two nodes could then pass it to and fro. */
@@ -82,7 +105,7 @@ public final class Walks {
         Optional<QueryQueue> queue = copies.queriesOf(partition, route.window(), route.epoch());
         if (queue.isPresent()) {
             var _ = queue.get()
-                    .answer(query.get(), walk.row(), route.window())
+                    .answerSoonest(query.get(), walk.row(), route.window())
                     .whenComplete((answer, _) -> afterStep(walk, answer));
             return;
         }
@@ -108,18 +131,50 @@ public final class Walks {
     }
 
     private void end(Walked walked) {
-        UnderWay walk = underWay.remove(walked.number());
-        if (walk != null) {
-            walk.result().complete(walked.row());
+        UnderWay walk = underWay.get(walked.number());
+        if (walk == null) {
+            return;
+        }
+        double usual = usualMillis;
+        usualMillis = usual + WEIGHT_OF_LAST_WALK * (node.fibers().now() - walk.startedAt - usual);
+        if (walked.row().get(0, 0) == PublishedWindow.END) {
+            underWay.remove(walked.number());
+            walk.result.complete(walked.row());
+        } else {
+            goOnByCalls(walk, walked.row());
         }
     }
 
-    private void giveUpLateWalks() {
-        long now = node.fibers().now();
-        underWay.forEach((number, walk) -> {
-            if (now - walk.startedAt() >= Rpc.LATE_MILLIS) {
-                end(new Walked(number, walk.start()));
+    /** A late row may still come back first. */
+    private void repeatLateWalks() {
+        double dueBefore = node.fibers().now() - Math.max(Rpc.LATE_MILLIS, LATE_AFTER_USUAL_TIMES * usualMillis);
+        for (UnderWay walk : underWay.values()) {
+            if (walk.startedAt <= dueBefore) {
+                goOnByCalls(walk, walk.start);
             }
-        });
+        }
+    }
+
+    private void goOnByCalls(UnderWay walk, Rows from) {
+        if (walk.isCalling.compareAndSet(false, true)) {
+            var _ = node.fibers().begin(() -> call(walk, from)).whenComplete((end, failure) -> {
+                underWay.remove(walk.route.number());
+                var _ = failure == null ? walk.result.complete(end) : walk.result.completeExceptionally(failure);
+            });
+        }
+    }
+
+    private Rows call(UnderWay walk, Rows from) {
+        Route route = walk.route;
+        Rows row = from;
+        while (row.get(0, 0) != PublishedWindow.END && !walk.result.isDone()) {
+            int partition = walk.query
+                    .routing()
+                    .partitionOf(row.get(0, 0), node.settings().partitions());
+            Ask ask = new Ask(
+                    route.epoch(), route.window(), route.query(), List.of(new PartitionRows(partition, row)), false);
+            row = new Scatter(node, holders, ask, (_, _) -> {}).run().getFirst();
+        }
+        return row;
     }
 }

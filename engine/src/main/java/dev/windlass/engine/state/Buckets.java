@@ -53,15 +53,20 @@ final class Buckets implements AutoCloseable {
         return indexed;
     }
 
-    /** Returns the key's slot, or if it is absent the complement of the bucket where it belongs. */
-    int probe(long key, byte[] bytes, int offset, int length) {
+    /**
+     * Returns the key's slot, or if it is absent the complement of the bucket where it belongs. It looks at no row from {@code end}
+     * on, so another thread may be adding those.
+     */
+    int probe(long key, byte[] bytes, int offset, int length, int end) {
         int hash = hash(key);
         for (int bucket = home(hash); ; bucket = after(bucket)) {
             int entry = entries.getInt(bucket);
             if (entry == 0) {
                 return ~bucket;
             }
-            if (mayMatch(entry, hash) && rows.hasKey(slotIn(entry), key, bytes, offset, length)) {
+            if (mayMatch(entry, hash)
+                    && slotIn(entry) < end
+                    && rows.hasKey(slotIn(entry), key, bytes, offset, length)) {
                 return slotIn(entry);
             }
         }

@@ -25,9 +25,12 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,8 +38,11 @@ import java.util.stream.Stream;
 /**
  * All of one partition's tables and archives.
  *
- * <p>Its monitor guards all of them. A loop holds it for one call, and so does a query. Since it may be held for long,
- * fibers never take it.
+ * <p>Its monitor keeps writers apart. A loop holds it for one call, which may be long, so fibers never take it.
+ *
+ * <p>Queries do not take it, and run beside a step. That is safe because they read published windows, and a step only adds to what
+ * those need: it appends rows, and logs a value before it replaces it. Whatever else there is to do, such as beginning a pass,
+ * rolling back, or freeing a page, waits for the running queries and {@linkplain #reshape keeps further ones out}.
  */
 public final class CarriedState implements AutoCloseable {
     /** The window before the first. */
@@ -52,10 +58,11 @@ public final class CarriedState implements AutoCloseable {
     private final List<PageLog> logs = new ArrayList<>();
     private final Map<Class<?>, Object> caches = new HashMap<>();
     private final CompletableFuture<String> damage = new CompletableFuture<>();
+    private final ReentrantReadWriteLock shape = new ReentrantReadWriteLock();
     private Version latest = Version.EMPTY;
 
     /** The earliest window whose end state is known. Only later ones can be queried, since that needs their start. */
-    private long floor = NO_WINDOW;
+    private volatile long floor = NO_WINDOW;
 
     private volatile boolean retired;
     private volatile boolean indexed = true;
@@ -70,8 +77,8 @@ public final class CarriedState implements AutoCloseable {
             return logs.getLast();
         };
         for (TableSpec spec : job.declared(TableSpec.class)) {
-            var table =
-                    new VersionedTable(spec.name(), new PagedRows(pool, spec.width()), partition, pool, nextLog.get());
+            var table = new VersionedTable(
+                    spec.name(), new PagedRows(pool, spec.width()), partition, pool, nextLog.get(), shape.writeLock());
             tables.put(spec.name(), table);
             parts.add(table);
         }
@@ -101,7 +108,7 @@ public final class CarriedState implements AutoCloseable {
         Version next = Version.afterPass(window, pass);
         if (next.isAfter(latest)) {
             latest = next;
-            parts.forEach(part -> part.begin(next));
+            reshape(part -> part.begin(next));
         }
     }
 
@@ -173,7 +180,7 @@ public final class CarriedState implements AutoCloseable {
         if (!latest.isAfter(version)) {
             return false;
         }
-        parts.forEach(part -> part.rollBackTo(version));
+        reshape(part -> part.rollBackTo(version));
         caches.clear();
         latest = version;
         return true;
@@ -184,7 +191,7 @@ public final class CarriedState implements AutoCloseable {
         requireUsable();
         if (window > floor) {
             floor = window;
-            parts.forEach(part -> part.forgetBefore(Version.endOf(window)));
+            reshape(part -> part.forgetBefore(Version.endOf(window)));
         }
     }
 
@@ -197,7 +204,7 @@ public final class CarriedState implements AutoCloseable {
     public synchronized boolean spill(long finished) {
         requireUsable();
         tables.values().forEach(table -> table.noteFinished(Version.endOf(finished)));
-        return parts.stream().anyMatch(Part::spill);
+        return withoutQueries(() -> parts.stream().anyMatch(Part::spill));
     }
 
     /** Has an empty state leave its indexes aside while it is filled. Until they are built it can be neither read nor run on. */
@@ -260,7 +267,7 @@ public final class CarriedState implements AutoCloseable {
         requireUsable();
         Version version = Version.endOf(window);
         ImageFile.Draft pages = new ImageFile.Draft(pool, this, this::requireUsable);
-        return new StateImage(
+        return withoutQueries(() -> new StateImage(
                 new StateImage.Outline(
                         window,
                         floor,
@@ -271,7 +278,7 @@ public final class CarriedState implements AutoCloseable {
                         archives.values().stream()
                                 .map(archive -> archive.save(version, pages))
                                 .toList()),
-                pages);
+                pages));
     }
 
     /**
@@ -323,18 +330,38 @@ public final class CarriedState implements AutoCloseable {
                         () -> query.handler().answer(request, view)));
     }
 
-    /** Reads a window that has finished here. The view is valid only during the call. */
-    public synchronized <T> T read(long window, Function<PartitionView, T> reader) {
-        requireUsable();
-        if (!indexed) {
-            throw new IllegalStateException("Partition " + partition + " is read before its indexes are built");
-        }
-        if (window <= floor) {
-            throw EngineException.noLongerKept(window);
+    /** Like {@link #answer}, but gives up if that would mean waiting for a lock or for the disk. The query must read only tables. */
+    public Optional<Rows> answerAtOnce(Query query, Rows request, long window) {
+        if (!shape.readLock().tryLock()) {
+            return Optional.empty();
         }
         try {
+            requireUsable();
+            for (VersionedTable table : tables.values()) {
+                if (!table.hasInMemory(window)) {
+                    return Optional.empty();
+                }
+            }
+            return Optional.of(answer(query, request, window));
+        } finally {
+            shape.readLock().unlock();
+        }
+    }
+
+    /** Reads a window that has finished here, beside any step of a later one. The view is valid only during the call. */
+    public <T> T read(long window, Function<PartitionView, T> reader) {
+        shape.readLock().lock();
+        try {
+            requireUsable();
+            if (!indexed) {
+                throw new IllegalStateException("Partition " + partition + " is read before its indexes are built");
+            }
+            if (window <= floor) {
+                throw EngineException.noLongerKept(window);
+            }
             return reader.apply(new View(window));
         } finally {
+            shape.readLock().unlock();
             // The reader may have met a damaged page, or files that this state's successor has begun to use.
             requireUsable();
         }
@@ -349,7 +376,23 @@ public final class CarriedState implements AutoCloseable {
     @Override
     public synchronized void close() {
         retire();
-        parts.forEach(Part::close);
+        reshape(Part::close);
+    }
+
+    private void reshape(Consumer<Part> change) {
+        var _ = withoutQueries(() -> {
+            parts.forEach(change);
+            return true;
+        });
+    }
+
+    private <T> T withoutQueries(Supplier<T> change) {
+        shape.writeLock().lock();
+        try {
+            return change.get();
+        } finally {
+            shape.writeLock().unlock();
+        }
     }
 
     private void catchUpIndexes() {

@@ -4,6 +4,7 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PagePool;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,23 +26,26 @@ final class KeyIndex implements AutoCloseable {
 
     private final PagePool pool;
     private final PagedRows rows;
+    private final Lock withoutQueries;
     private Buckets buckets;
     private @Nullable Buckets larger;
     private int nextStepAt;
 
-    KeyIndex(PagePool pool, PagedRows rows, int partition) {
+    KeyIndex(PagePool pool, PagedRows rows, int partition, Lock withoutQueries) {
+        this.withoutQueries = withoutQueries;
         this.pool = pool;
         this.rows = rows;
         int stagger = Keys.partitionOf(partition, (int) (MIN_BUCKETS * (GROWTH - 1)));
         this.buckets = Buckets.empty(pool, rows, MIN_BUCKETS + stagger);
     }
 
-    int find(long key, byte[] bytes, int offset, int length) {
-        return Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length));
+    /** Looks among the rows before {@code end}. */
+    int find(long key, byte[] bytes, int offset, int length, int end) {
+        return Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
     }
 
     int insert(long key, byte[] bytes, int offset, int length) {
-        int found = buckets.probe(key, bytes, offset, length);
+        int found = buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE);
         if (found >= 0) {
             return found;
         }
@@ -143,7 +147,12 @@ final class KeyIndex implements AutoCloseable {
 
     private void switchTo(Buckets next) {
         Buckets outgrown = buckets;
-        buckets = next;
+        withoutQueries.lock();
+        try {
+            buckets = next;
+        } finally {
+            withoutQueries.unlock();
+        }
         larger = null;
         outgrown.close();
     }

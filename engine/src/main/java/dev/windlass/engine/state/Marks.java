@@ -33,6 +33,11 @@ final class Marks {
         return next == marks.size() ? currentLength : marks.get(next, LENGTH);
     }
 
+    /** Tells whether a later pass has begun, so that the length may be changing. */
+    boolean hasAfter(Version version) {
+        return firstAfter(version) < marks.size();
+    }
+
     void dropAfter(Version version) {
         marks.truncate(firstAfter(version));
     }

@@ -36,6 +36,11 @@ final class PagedArchive implements Archive, Part {
     private int size;
     private int carriedSize;
 
+    /** What there was when the last pass began or was undone. Queries beside a pass look no further. */
+    private Extent settled = new Extent(0, 0);
+
+    private record Extent(int blocks, long bytes) {}
+
     /** What an image says of an archive, beside its pages. */
     record Outline(int size, int blockCount, PageLog.Outline log, Rows marks) {}
 
@@ -54,6 +59,7 @@ final class PagedArchive implements Archive, Part {
             window = version.window();
         }
         carriedSize = size;
+        settled = extent();
         marks.begin(version, size);
     }
 
@@ -85,9 +91,9 @@ final class PagedArchive implements Archive, Part {
                 continue;
             }
             if (row < firstOfBlock || row - firstOfBlock >= block.size()) {
-                int number = blocksBefore(Objects.checkIndex(row, size) + 1) - 1;
+                int number = blocksBefore(Objects.checkIndex(row, size) + 1, blockCount) - 1;
                 firstOfBlock = (int) field(number, FIRST_ROW);
-                block = unpack(number);
+                block = unpack(number, extent());
             }
             result.addCopy(block, row - firstOfBlock);
         }
@@ -102,10 +108,14 @@ final class PagedArchive implements Archive, Part {
     @Override
     public Rows read(int from, int to) {
         Objects.checkFromToIndex(from, to, size);
+        return read(from, to, extent());
+    }
+
+    private Rows read(int from, int to, Extent within) {
         Rows result = new Rows(spec.width(), to - from);
-        for (int block = blocksBefore(from + 1) - 1; result.size() < to - from; block++) {
+        for (int block = blocksBefore(from + 1, within.blocks()) - 1; result.size() < to - from; block++) {
             int firstRow = (int) field(block, FIRST_ROW);
-            Rows rows = unpack(block);
+            Rows rows = unpack(block, within);
             result.addRange(rows, Math.max(0, from - firstRow), Math.min(rows.size(), to - firstRow));
         }
         return result;
@@ -116,16 +126,17 @@ final class PagedArchive implements Archive, Part {
         if (size == carriedSize) {
             return Optional.empty();
         }
-        int first = blocksBefore(carriedSize);
+        Extent all = extent();
+        int first = blocksBefore(carriedSize, blockCount);
         return Optional.of(new WindowChanges.ArchiveChanges(
                 spec.name(),
                 new Rows(spec.width()),
-                log.getBytes(offsetOf(first), Math.toIntExact(log.end() - offsetOf(first))),
+                log.getBytes(offsetOf(first, all), Math.toIntExact(log.end() - offsetOf(first, all))),
                 IntStream.range(first, blockCount)
                         .map(block -> firstRowOf(block + 1) - firstRowOf(block))
                         .toArray(),
                 IntStream.range(first, blockCount)
-                        .map(block -> (int) (offsetOf(block + 1) - offsetOf(block)))
+                        .map(block -> (int) (offsetOf(block + 1, all) - offsetOf(block, all)))
                         .toArray()));
     }
 
@@ -144,10 +155,11 @@ final class PagedArchive implements Archive, Part {
     @Override
     public void rollBackTo(Version version) {
         int newSize = sizeAt(version);
-        int keptBlocks = blocksBefore(newSize);
-        log.truncate(offsetOf(keptBlocks));
+        int keptBlocks = blocksBefore(newSize, blockCount);
+        log.truncate(offsetOf(keptBlocks, extent()));
         blockCount = keptBlocks;
         size = newSize;
+        settled = extent();
         cache.truncate(newSize);
         marks.dropAfter(version);
     }
@@ -169,6 +181,7 @@ final class PagedArchive implements Archive, Part {
 
     ArchiveView asOf(long window) {
         int visibleSize = sizeAt(Version.endOf(window));
+        Extent within = marks.hasAfter(Version.endOf(window)) ? settled : extent();
         return new ArchiveView() {
             @Override
             public int size() {
@@ -178,7 +191,7 @@ final class PagedArchive implements Archive, Part {
             @Override
             public Rows read(int from, int to) {
                 Objects.checkFromToIndex(from, to, visibleSize);
-                return PagedArchive.this.read(from, to);
+                return PagedArchive.this.read(from, to, within);
             }
         };
     }
@@ -186,13 +199,14 @@ final class PagedArchive implements Archive, Part {
     /** Adds the archive to an image, as it was at a version that will not be rolled back. */
     Outline save(Version version, ImageFile.Draft image) {
         int savedSize = sizeAt(version);
-        int savedBlocks = blocksBefore(savedSize);
+        int savedBlocks = blocksBefore(savedSize, blockCount);
         image.addRows(savedBlocks, (from, to) -> {
             Rows starts = new Rows(BLOCK_FIELDS, to - from);
             IntStream.range(from, to).forEach(block -> starts.add(field(block, FIRST_ROW), field(block, OFFSET)));
             return starts;
         });
-        return new Outline(savedSize, savedBlocks, log.save(offsetOf(savedBlocks), image), marks.save(version));
+        return new Outline(
+                savedSize, savedBlocks, log.save(offsetOf(savedBlocks, extent()), image), marks.save(version));
     }
 
     void load(Outline outline, ImageFile.Reader image) {
@@ -204,6 +218,7 @@ final class PagedArchive implements Archive, Part {
         log.load(outline.log(), image);
         marks.load(outline.marks());
         size = outline.size();
+        settled = extent();
     }
 
     @Override
@@ -232,8 +247,13 @@ final class PagedArchive implements Archive, Part {
         blocks.setLong((long) blockCount * BLOCK_FIELDS + OFFSET, offset);
     }
 
-    private Rows unpack(int block) {
-        byte[] packed = log.getBytes(offsetOf(block), (int) (offsetOf(block + 1) - offsetOf(block)));
+    private Extent extent() {
+        return new Extent(blockCount, log.end());
+    }
+
+    private Rows unpack(int block, Extent within) {
+        long offset = offsetOf(block, within);
+        byte[] packed = log.getBytes(offset, (int) (offsetOf(block + 1, within) - offset));
         return Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN));
     }
 
@@ -241,17 +261,17 @@ final class PagedArchive implements Archive, Part {
         return (int) marks.lengthAt(version, size);
     }
 
-    /** Returns how many blocks start before a row. */
-    private int blocksBefore(int row) {
-        return Bisection.first(blockCount, block -> field(block, FIRST_ROW) >= row);
+    /** Returns how many of the first blocks start before a row. */
+    private int blocksBefore(int row, int firstBlocks) {
+        return Bisection.first(firstBlocks, block -> field(block, FIRST_ROW) >= row);
     }
 
     private int firstRowOf(int block) {
         return block == blockCount ? size : (int) field(block, FIRST_ROW);
     }
 
-    private long offsetOf(int block) {
-        return block == blockCount ? log.end() : field(block, OFFSET);
+    private long offsetOf(int block, Extent within) {
+        return block == within.blocks() ? within.bytes() : field(block, OFFSET);
     }
 
     private long field(int block, int field) {

@@ -3,9 +3,9 @@ package dev.windlass.engine.state;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
-import java.util.Arrays;
+import java.lang.invoke.VarHandle;
 
-/** A table's rows in pages: their fields, and the text of their keys. */
+/** A table's rows in pages: their fields, and the text of their keys. Other threads may read earlier rows while one adds more. */
 final class PagedRows implements AutoCloseable {
     private final int width;
     private final PageArray fields;
@@ -17,7 +17,6 @@ final class PagedRows implements AutoCloseable {
     private int size;
     private int endCount;
     private int textBytes;
-    private byte[] comparedText = {};
 
     PagedRows(PagePool pool, int width) {
         this.width = width;
@@ -79,14 +78,7 @@ final class PagedRows implements AutoCloseable {
         if (get(slot, 0) != key || textLength(slot) != length) {
             return false;
         }
-        if (length == 0) {
-            return true;
-        }
-        if (comparedText.length < length) {
-            comparedText = new byte[length];
-        }
-        text.getBytes(textOffset(slot), comparedText, 0, length);
-        return Arrays.equals(comparedText, 0, length, bytes, offset, offset + length);
+        return length == 0 || text.matches(textOffset(slot), bytes, offset, length);
     }
 
     /** Loads all that {@link #hasKey} would, and returns a value that depends on it. */
@@ -133,10 +125,18 @@ final class PagedRows implements AutoCloseable {
         }
         textEnds.setInt(size, textBytes + length);
         textBytes += length;
+        VarHandle.releaseFence();
         endCount = size + 1;
     }
 
     private int textEnd(int slot) {
-        return slot < endCount ? textEnds.getInt(slot) : textBytes;
+        int count = endCount;
+        if (count == 0) {
+            return 0;
+        }
+        // Rows after the last with text end where that does. A row that is being added may have raised the count just
+        // now.
+        VarHandle.acquireFence();
+        return textEnds.getInt(Math.min(slot, count - 1));
     }
 }

@@ -1,6 +1,5 @@
 package dev.windlass.engine.state;
 
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.TableView;
 import java.util.Arrays;
 
@@ -31,8 +30,7 @@ abstract class TableKeys implements TableView {
 
     @Override
     public final int find(long key, byte[] bytes, int offset, int length) {
-        int slot = index.find(key, bytes, offset, length);
-        return slot < size() ? slot : KeyedRows.ABSENT;
+        return index.find(key, bytes, offset, length, size());
     }
 
     @Override
@@ -42,7 +40,7 @@ abstract class TableKeys implements TableView {
 
     @Override
     public final byte[] bytes() {
-        return newest().copyAllText();
+        return newest().copyText(rows.textOffset(size()));
     }
 
     @Override
@@ -61,17 +59,19 @@ abstract class TableKeys implements TableView {
     }
 
     /** Comes after rows have been dropped. */
-    final void forgetDroppedText() {
+    final synchronized void forgetDroppedText() {
         copiedBytes = Math.min(copiedBytes, rows.textOffset(rows.size()));
     }
 
-    private byte[] copyAllText() {
-        int textBytes = rows.textOffset(rows.size());
+    /** Queries and a step may each ask for it, side by side. */
+    private synchronized byte[] copyText(int textBytes) {
         if (heapCopy.length < textBytes) {
             heapCopy = Arrays.copyOf(heapCopy, Math.max(textBytes, textBytes + textBytes / 4));
         }
-        rows.copyText(copiedBytes, heapCopy, copiedBytes, textBytes - copiedBytes);
-        copiedBytes = textBytes;
+        if (copiedBytes < textBytes) {
+            rows.copyText(copiedBytes, heapCopy, copiedBytes, textBytes - copiedBytes);
+            copiedBytes = textBytes;
+        }
         return heapCopy;
     }
 }

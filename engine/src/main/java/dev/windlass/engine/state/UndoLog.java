@@ -5,12 +5,16 @@ import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
+import java.lang.invoke.VarHandle;
 
 /**
  * The values that a table's rows used to have. Entries are numbered for ever, and each row's are chained, newest first.
  *
  * <p>An entry is as wide as a row. In place of the key it holds the slot, and how far back the row's previous entry is.
  * A chain may lead to entries that have been dropped, but nobody follows it that far.
+ *
+ * <p>Other threads may call {@link #valueAt} while the writer adds entries. The writer stores an entry, then the row's head, and then the
+ * row's new value. A reader loads them in the opposite order, so if it has seen the new value it also finds the old one.
  */
 final class UndoLog implements AutoCloseable {
     /** Comes before every entry. */
@@ -47,7 +51,7 @@ final class UndoLog implements AutoCloseable {
 
     /** Returns a row's newest entry, or a negative number. */
     long head(int slot) {
-        int head = (long) slot * Integer.BYTES < heads.capacityBytes() ? heads.getInt(slot) : 0;
+        int head = heads.getIntOrZero(slot);
         return head == 0 ? NO_ENTRY : base + Integer.toUnsignedLong(head) - 1;
     }
 
@@ -73,16 +77,29 @@ final class UndoLog implements AutoCloseable {
             draft[field] = rows.get(slot, field);
         }
         entries.append(draft);
+        VarHandle.releaseFence();
         heads.setInt(slot, headFor(size++));
+        VarHandle.releaseFence();
     }
 
     /** Returns a field as it was when the log had that size. */
     long valueAt(long logSize, int slot, int field) {
+        long newest = rows.get(slot, field);
+        VarHandle.acquireFence();
+        if (size == logSize) {
+            return newest;
+        }
+        long entry = head(slot);
+        VarHandle.acquireFence();
         long oldest = NO_ENTRY;
-        for (long entry = head(slot); entry >= logSize; entry = previous(entry)) {
+        for (; entry >= logSize; entry = previous(entry)) {
             oldest = entry;
         }
-        return oldest == NO_ENTRY ? rows.get(slot, field) : entries.getLong(oldest * width + field);
+        return oldest == NO_ENTRY ? newest : entries.getLong(oldest * width + field);
+    }
+
+    boolean hasInMemoryFrom(long entry) {
+        return !entries.isSpilled(entry * width * Long.BYTES);
     }
 
     /** Gives the rows the values that they had when the log had that size. */

@@ -7,6 +7,7 @@ import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.LongStream;
 
 /**
@@ -36,8 +37,8 @@ final class VersionedTable extends TableKeys implements Table, Part {
     /** What an image says of a table, beside its pages. */
     record Outline(int size, UndoLog.Outline undoLog, Rows rowMarks, Rows undoMarks) {}
 
-    VersionedTable(String name, PagedRows rows, int partition, PagePool pool, PageLog oldValues) {
-        super(rows, new KeyIndex(pool, rows, partition));
+    VersionedTable(String name, PagedRows rows, int partition, PagePool pool, PageLog oldValues, Lock withoutQueries) {
+        super(rows, new KeyIndex(pool, rows, partition, withoutQueries));
         this.name = name;
         this.undoLog = new UndoLog(pool, rows, oldValues);
     }
@@ -171,7 +172,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
                 .toArray();
     }
 
-    /** Returns the table as a window left it. The view is valid until the table is next rolled back or forgets. */
+    /** Returns the table as a window left it. The view may be used beside a later pass, until the table is next reshaped. */
     TableView asOf(long window) {
         int size = sizeAt(Version.endOf(window));
         long undoSize = undoSizeAt(Version.endOf(window));
@@ -183,9 +184,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
             @Override
             public long get(int slot, int field) {
-                return field > 0 && undoSize < undoLog.size()
-                        ? undoLog.valueAt(undoSize, slot, field)
-                        : rows.get(slot, field);
+                return field == 0 ? rows.get(slot, 0) : undoLog.valueAt(undoSize, slot, field);
             }
 
             @Override
@@ -193,6 +192,11 @@ final class VersionedTable extends TableKeys implements Table, Part {
                 return VersionedTable.this;
             }
         };
+    }
+
+    /** Tells whether a window can be read without the disk. */
+    boolean hasInMemory(long window) {
+        return undoLog.hasInMemoryFrom(undoSizeAt(Version.endOf(window)));
     }
 
     /** Adds the table to an image, as a window left it that will not be rolled back. The index is quicker to build than to read. */

@@ -7,6 +7,8 @@ import dev.windlass.engine.platform.Folder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,10 @@ final class WindowTables implements Part {
     private final PagePool pool;
     private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
     private final Map<String, Integer> lastSizes = new HashMap<>();
+
+    /** No query reads these tables, so there is nobody to keep out. */
+    private final Lock noQueries = new ReentrantLock();
+
     private Version current = Version.EMPTY;
 
     WindowTables(int partition, PagePool pool) {
@@ -100,7 +106,8 @@ final class WindowTables implements Part {
                     + table.width() + " fields, and not " + width);
         }
         PageLog oldValues = new PageLog(pool, Folder.NONE, "", _ -> {});
-        VersionedTable created = new VersionedTable(storedName, new PagedRows(pool, width), partition, pool, oldValues);
+        VersionedTable created =
+                new VersionedTable(storedName, new PagedRows(pool, width), partition, pool, oldValues, noQueries);
         int last = Math.min(MAX_EXPECTED_ROWS, lastSizes.getOrDefault(storedName, 0));
         created.index.expect(last + last / 4);
         created.begin(current);

@@ -29,21 +29,33 @@ class QueryQueueTest {
     private final Rows request = new Rows(1);
 
     @Test
-    void queriesThatWaitForAStepHoldUpNoOtherPartitionAndNoOtherWork() {
+    void queriesThatWaitForASlowOneHoldUpNoOtherPartitionAndNoOtherWork() {
+        CompletableFuture<Rows> released = new CompletableFuture<>();
+        QueryQueue queue = queueOf(newState());
+        var _ = queue.answer(new Query("slow", Routing.BY_ADDRESS, (_, _) -> released.join()), request, 0);
+
+        List<CompletableFuture<Rows>> waiting = IntStream.range(0, MORE_THAN_THREADS)
+                .mapToObj(_ -> queue.answer(ECHO, request, 0))
+                .toList();
+        assertThat(queueOf(newState()).answer(ECHO, request, 0).join()).isSameAs(request);
+        scheduler.compute(() -> {}).join();
+        assertThat(waiting).noneMatch(CompletableFuture::isDone);
+
+        released.complete(request);
+        assertThat(waiting).allSatisfy(answer -> assertThat(answer.join()).isSameAs(request));
+    }
+
+    @Test
+    void noQueryWaitsForAStepAndABriefOneNeedsNoOtherThread() {
         CarriedState stepping = newState();
-        QueryQueue queue = queueOf(stepping);
-        List<CompletableFuture<Rows>> waiting;
+        Query.BriefHandler brief = ECHO.handler()::answer;
 
         synchronized (stepping) {
-            waiting = IntStream.range(0, MORE_THAN_THREADS)
-                    .mapToObj(_ -> queue.answer(ECHO, request, 0))
-                    .toList();
-            assertThat(queueOf(newState()).answer(ECHO, request, 0).join()).isSameAs(request);
-            scheduler.compute(() -> {}).join();
-            assertThat(waiting).noneMatch(CompletableFuture::isDone);
+            stepping.enter(1, 0);
+            assertThat(queueOf(stepping).answer(ECHO, request, 0).join()).isSameAs(request);
+            assertThat(queueOf(stepping).answerSoonest(new Query("brief", Routing.BY_ADDRESS, brief), request, 0))
+                    .isCompletedWithValue(request);
         }
-
-        assertThat(waiting).allSatisfy(answer -> assertThat(answer.join()).isSameAs(request));
     }
 
     @Test

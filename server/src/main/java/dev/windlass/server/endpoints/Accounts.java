@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
@@ -42,12 +43,21 @@ record Accounts(Backend backend) {
 
     private record Found(long window, List<Labels> slices) {}
 
-    void one(Call call, Reply reply) {
+    CompletableFuture<?> startOne(Call call) {
         AccountId account = call.argument(AccountId::parse);
-        Found found = find(call, List.of(AccountIds.of(account)));
+        ComponentsJob job = backend.requireComponents();
+        return backend.readAsync(
+                call,
+                window -> job.reader(window)
+                        .lookupAsync(account)
+                        .thenApply(labels -> new Found(window.window(), List.of(labels))));
+    }
+
+    void one(Call call, Reply reply) {
+        Found found = call.outcome(Found.class);
         Labels result = found.slices().getFirst();
         if (result.sizes()[0] == 0) {
-            throw unseen(account, found.window());
+            throw unseen(result.accounts().get(0), found.window());
         }
         reply.writeJson(json -> {
             json.writeStartObject().writeNumberProperty("window", found.window());

@@ -24,6 +24,7 @@ import dev.windlass.server.text.Times;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -211,6 +212,11 @@ public final class Backend {
     <T> T read(Call call, Function<PublishedWindow, T> read) {
         Optional<Long> named = windowInQuery(call);
         return named.isPresent() ? read.apply(engine().open(named.get())) : engine().readLatest(read);
+    }
+
+    /** Like {@link #read}, for a read that never blocks. */
+    <T> CompletableFuture<T> readAsync(Call call, Function<PublishedWindow, CompletableFuture<T>> read) {
+        return engine().readAsync(windowInQuery(call).map(OptionalLong::of).orElseGet(OptionalLong::empty), read);
     }
 
     ComponentsReader reader(long window) {

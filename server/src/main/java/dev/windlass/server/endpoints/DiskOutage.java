@@ -26,11 +26,19 @@ public record DiskOutage(NodeConfig node) {
     }
 
     public Guard explaining(Guard guard) {
-        return arrival -> {
-            try {
-                return guard.admit(arrival);
-            } catch (Problem problem) {
-                throw explained(problem);
+        return new Guard() {
+            @Override
+            public Visit admit(Arrival arrival) throws InterruptedException {
+                try {
+                    return guard.admit(arrival);
+                } catch (Problem problem) {
+                    throw explained(problem);
+                }
+            }
+
+            @Override
+            public boolean admitsAtOnce(Arrival arrival) {
+                return guard.admitsAtOnce(arrival);
             }
         };
     }

@@ -23,6 +23,7 @@ import java.util.List;
 public final class Routes {
     private static final int MAX_WRITES = 512;
     private static final int MAX_READS = 512;
+    private static final int MAX_LOOKUPS = 4_096;
     private static final int MAX_CONTROLS = 256;
     private static final int MAX_PAGES = 64;
     private static final int MAX_PROBES = 64;
@@ -40,6 +41,7 @@ public final class Routes {
 
         Lane writes = new Lane("batches of links", MAX_WRITES, Use.BATCHES, backend::notePushBack);
         Lane reads = new Lane("reads", MAX_READS, Use.READS);
+        Lane lookups = new Lane("lookups of one account", MAX_LOOKUPS, Use.READS);
         Lane controls = new Lane("status and clock calls", MAX_CONTROLS, Use.CONTROL);
         Lane pages = new Lane("files of the console", MAX_PAGES, Use.CONTROL);
         Lane probes = new Lane("health checks", MAX_PROBES, Use.CONTROL);
@@ -96,7 +98,9 @@ public final class Routes {
                 get("/v1/windows/{window}", ANY_ROLE, waits, windows::numbered).taking("window", "at", "wait"),
                 get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream)
                         .taking("window", "at"),
-                get("/v1/accounts/{account}", READ, reads, accounts::one).taking("window", "at"),
+                get("/v1/accounts/{account}", READ, lookups, accounts::one)
+                        .taking("window", "at")
+                        .startedBy(accounts::startOne),
                 post("/v1/lookup", READ, reads, accounts::lookup)
                         .taking("window", "at")
                         .withBody(),

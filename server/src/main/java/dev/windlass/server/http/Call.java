@@ -1,13 +1,17 @@
 package dev.windlass.server.http;
 
+import dev.windlass.server.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 
 /**
@@ -26,13 +30,23 @@ public final class Call {
     private final Map<String, String> parameters;
     private final CallRoom room;
     private final Guard.Visit visit;
+    private final @Nullable Function<Call, CompletableFuture<?>> work;
+    private @Nullable CompletableFuture<?> started;
 
-    Call(Request request, String encodedArgument, CallRoom room, Guard.Visit visit) {
+    private Call(Request request, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
         this.request = request;
-        this.encodedArgument = encodedArgument;
+        this.encodedArgument = match.argument();
         this.parameters = Query.parse(request.getHttpURI().getQuery());
         this.room = room;
         this.visit = visit;
+        this.work = match.route().start();
+    }
+
+    /** Throws a {@link Problem} for a request that has anything that its route does not take. */
+    static Call of(Request request, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
+        Call call = new Call(request, match, room, visit);
+        call.requireOnlyWhatIsTakenBy(match.route());
+        return call;
     }
 
     public User user() {
@@ -84,13 +98,29 @@ public final class Call {
         readJson(body(), readers);
     }
 
+    /** Returns the result of the work that {@linkplain Route#startedBy starts the route}, or throws what that did. */
+    public <T> T outcome(Class<T> type) {
+        return type.cast(Futures.resultOf(start()));
+    }
+
+    CompletableFuture<?> start() {
+        if (started == null) {
+            try {
+                started = Objects.requireNonNull(work).apply(this);
+            } catch (RuntimeException e) {
+                started = CompletableFuture.failedFuture(e);
+            }
+        }
+        return started;
+    }
+
     /** Returns the memory of this call, in which an endpoint reserves whatever it is about to hold. */
     public CallRoom room() {
         return room;
     }
 
     /** Refuses whatever the route's endpoint would pass over, before that endpoint has any effect. */
-    void requireOnlyWhatIsTakenBy(Route route) {
+    private void requireOnlyWhatIsTakenBy(Route route) {
         UnknownNames unknown = new UnknownNames("parameter", route.parameters().apply(this));
         parameters.keySet().forEach(unknown::note);
         unknown.refuseAny();

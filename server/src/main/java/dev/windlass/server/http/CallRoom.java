@@ -23,6 +23,9 @@ public final class CallRoom implements AutoCloseable {
     /** The request and its reply as objects, the buffers of a JSON writer, and the stack of a fiber or a virtual thread. */
     private static final int WAITING_CALL_BYTES = 28 << 10;
 
+    /** The request and its reply as objects, and one row on its way. */
+    private static final int THREADLESS_CALL_BYTES = 4 << 10;
+
     private static final int WORKING_CALL_BYTES = WAITING_CALL_BYTES + Reply.BUFFER_BYTES;
 
     private final MemoryAccount account;
@@ -71,6 +74,11 @@ public final class CallRoom implements AutoCloseable {
     /** Has {@link #holdOnly} go on counting bytes that have been taken. */
     void keep(long bytes) {
         ownBytes += bytes;
+    }
+
+    /** Gets all that a call without a thread needs, if that can be had at once. */
+    boolean tryHoldWithoutThread() {
+        return reservation.tryResize(THREADLESS_CALL_BYTES);
     }
 
     CallMemory memory() {

@@ -5,10 +5,25 @@ import org.jspecify.annotations.Nullable;
 /** Decides who is let in, and follows what they are given. */
 @FunctionalInterface
 public interface Guard {
-    Guard OPEN = _ -> Visit.UNWATCHED;
+    Guard OPEN = new Guard() {
+        @Override
+        public Visit admit(Arrival arrival) {
+            return Visit.UNWATCHED;
+        }
+
+        @Override
+        public boolean admitsAtOnce(Arrival arrival) {
+            return true;
+        }
+    };
 
     /** Lets a request in, or throws a {@link Problem}. */
     Visit admit(Arrival arrival) throws InterruptedException;
+
+    /** Tells whether {@link #admit} would let a request in without waiting for anything. It never throws. */
+    default boolean admitsAtOnce(Arrival arrival) {
+        return false;
+    }
 
     /**
      * A request, before its body is read.
@@ -33,7 +48,7 @@ public interface Guard {
         }
     }
 
-    /** A request that was let in. Only its own thread uses it. */
+    /** A request that was let in. One thread at a time uses it. */
     interface Visit {
         Visit UNWATCHED = new Visit() {};
 

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
@@ -18,7 +20,6 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** Serves a list of routes over HTTP/1.1. */
 public final class HttpServer implements AutoCloseable {
@@ -47,6 +48,10 @@ public final class HttpServer implements AutoCloseable {
     private final Server server;
     private final ServerConnector connector;
 
+    /** One thread, because they all append to one file. */
+    private final ExecutorService auditedReplies = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("http-replies").daemon().factory());
+
     private HttpServer(
             List<Route> routes,
             Set<String> hostNames,
@@ -64,8 +69,7 @@ public final class HttpServer implements AutoCloseable {
                 .sum();
         CallThreads callThreads = new CallThreads(capacity.threads());
         int maxThreads = Math.min(laneThreads, capacity.threads()) + SPARE_THREADS;
-        QueuedThreadPool threads = new QueuedThreadPool(maxThreads, MIN_THREADS);
-        threads.setName("http");
+        HttpThreads threads = new HttpThreads(maxThreads, MIN_THREADS);
         long pooledBytes = (long) maxThreads * POOLED_BYTES_PER_THREAD;
         server = new Server(
                 threads,
@@ -96,9 +100,16 @@ public final class HttpServer implements AutoCloseable {
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
         connector.setIdleTimeout(Bodies.MAX_TIME.toMillis());
         server.addConnector(connector);
-        server.setHandler(
-                new Router(routes, new SiteGuard(hostNames, tls.isPresent()), guard, capacity.memory(), callThreads));
-        server.setErrorHandler(Router::refuseMalformed);
+        server.setHandler(new Router(
+                routes,
+                new SiteGuard(hostNames, tls.isPresent()),
+                guard,
+                capacity.memory(),
+                callThreads,
+                auditedReplies));
+        // Otherwise Jetty would reckon with a handler that blocks, and hand every request to a thread.
+        server.setDynamic(false);
+        server.setErrorHandler(Exchange::refuseMalformed);
     }
 
     /**
@@ -152,6 +163,7 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         LifeCycle.stop(server);
+        auditedReplies.shutdown();
     }
 
     /** Plain HTTP is still understood, but only so that {@link SiteGuard} can say why it is refused. */

@@ -2,6 +2,7 @@ package dev.windlass.server.http;
 
 import dev.windlass.engine.memory.Use;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpStatus;
 
@@ -15,6 +16,7 @@ public final class Lane {
     private final Use use;
     private final Consumer<String> onRefusal;
     private int requests;
+    private int heldThreads;
 
     /** When the calls so far would have ended, had they come evenly at the highest rate. It may run a second ahead. */
     private long paidUntilNanos = System.nanoTime();
@@ -46,7 +48,15 @@ public final class Lane {
     }
 
     /** {@code key} is the request's idempotency key, or empty. */
-    synchronized Pass enter(String key, CallThreads threads) {
+    Pass enter(String key, CallThreads threads) {
+        return enter(key, onlyWaits() ? Optional.empty() : Optional.of(threads));
+    }
+
+    Pass enterWithoutThread() {
+        return enter("", Optional.empty());
+    }
+
+    private synchronized Pass enter(String key, Optional<CallThreads> threads) {
         if (requests == maxRequests) {
             throw refusal(key, "This node is already serving its limit of %d %s".formatted(maxRequests, kind));
         }
@@ -56,7 +66,7 @@ public final class Lane {
         if (aheadNanos > SECOND_NANOS) {
             throw refusal(key, "This node is already serving its limit of %d %s a second".formatted(maxRate, kind));
         }
-        if (!onlyWaits() && !threads.tryTake(requests)) {
+        if (threads.isPresent() && !threads.get().tryTake(heldThreads)) {
             throw refusal(
                     key,
                     "This node is serving %d %s, and its memory allows no more threads for them"
@@ -64,6 +74,7 @@ public final class Lane {
         }
         paidUntilNanos = now + aheadNanos;
         requests++;
+        heldThreads += threads.isPresent() ? 1 : 0;
         return new Pass(key, threads);
     }
 
@@ -80,9 +91,9 @@ public final class Lane {
     /** One request's place in the lane. */
     final class Pass implements AutoCloseable {
         private final String key;
-        private final CallThreads threads;
+        private final Optional<CallThreads> threads;
 
-        private Pass(String key, CallThreads threads) {
+        private Pass(String key, Optional<CallThreads> threads) {
             this.key = key;
             this.threads = threads;
         }
@@ -93,11 +104,10 @@ public final class Lane {
 
         @Override
         public void close() {
-            if (!onlyWaits()) {
-                threads.give();
-            }
+            threads.ifPresent(CallThreads::give);
             synchronized (Lane.this) {
                 requests--;
+                heldThreads -= threads.isPresent() ? 1 : 0;
             }
         }
     }

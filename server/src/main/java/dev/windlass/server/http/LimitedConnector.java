@@ -3,16 +3,22 @@ package dev.windlass.server.http;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
  * Serves as many connections as the node's memory allows, up to a number. Further ones are accepted only to be told so, since a
@@ -21,6 +27,11 @@ import org.eclipse.jetty.server.ServerConnector;
 final class LimitedConnector extends ServerConnector {
     /** For so many connections that are served, one may wait for its refusal. */
     private static final int SERVED_PER_SURPLUS = 10;
+
+    /** A selector's thread also starts the lookups, which is about half of their work. */
+    private static final int CORES_PER_SELECTOR = 2;
+
+    private static final int MAX_SELECTORS = 4;
 
     private static final int MIN_SURPLUS = 100;
 
@@ -41,7 +52,11 @@ final class LimitedConnector extends ServerConnector {
             MemoryAccount memory,
             int connectionBytes,
             ConnectionFactory factory) {
-        super(server, /* acceptors= */ 1, /* selectors= */ 1, factory);
+        super(
+                server,
+                /* acceptors= */ 1,
+                Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_SELECTOR, 1, MAX_SELECTORS),
+                factory);
         this.maxConnections = (int) Math.min(wantedConnections, memory.limitBytes(Use.CONNECTIONS) / connectionBytes);
         this.connectionBytes = connectionBytes;
         // A connection within the limit is never refused, since a burst of batches would otherwise keep out a health
@@ -53,9 +68,8 @@ final class LimitedConnector extends ServerConnector {
 
     /** Throws a {@link Problem} for a request whose connection came past the limit. */
     static void refuseIfSurplus(Request request) {
-        EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
         if (request.getConnectionMetaData().getConnector() instanceof LimitedConnector connector
-                && connector.surplus.contains(endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint)) {
+                && connector.surplus.contains(socketOf(request))) {
             throw new Problem(
                             HttpStatus.SERVICE_UNAVAILABLE_503,
                             "This node already has its limit of " + connector.maxConnections + " connections")
@@ -70,6 +84,36 @@ final class LimitedConnector extends ServerConnector {
                 && (request.getHttpURI().toString().length() > MAX_KEPT_LINE_CHARS
                         || request.getHeaders().stream()
                                 .anyMatch(header -> header.getValue().length() > MAX_KEPT_LINE_CHARS));
+    }
+
+    /** Returns the thread that watches a request's connection. A task on it must not block. */
+    static Executor selectorOf(Request request) {
+        return ((Watched) socketOf(request))::runOnSelector;
+    }
+
+    private static EndPoint socketOf(Request request) {
+        EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+        return endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint;
+    }
+
+    @Override
+    protected SocketChannelEndPoint newEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+        Watched endPoint = new Watched(channel, selector, key, getScheduler());
+        endPoint.setIdleTimeout(getIdleTimeout());
+        return endPoint;
+    }
+
+    private static final class Watched extends SocketChannelEndPoint {
+        private final ManagedSelector selector;
+
+        Watched(SocketChannel channel, ManagedSelector selector, SelectionKey key, Scheduler scheduler) {
+            super(channel, selector, key, scheduler);
+            this.selector = selector;
+        }
+
+        void runOnSelector(Runnable task) {
+            selector.submit(_ -> task.run());
+        }
     }
 
     @Override

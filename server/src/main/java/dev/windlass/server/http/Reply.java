@@ -14,6 +14,7 @@ import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.DatabindException;
 
@@ -94,6 +95,13 @@ public final class Reply {
             throw new AssertionError("An endpoint throws nothing else", e);
         }
         send(/* last= */ true);
+    }
+
+    /** Like {@link #sendAnswer}, for an endpoint that neither blocks nor fills the buffer. It does not wait for the client. */
+    void sendShortAnswer(Route.Endpoint endpoint, Call call, Callback sent) throws IOException, InterruptedException {
+        endpoint.answer(call, this);
+        visit.beforeSending();
+        response.write(/* last= */ true, ByteBuffer.wrap(unsent, 0, unsentSize), sent);
     }
 
     private void send(boolean last) throws IOException {

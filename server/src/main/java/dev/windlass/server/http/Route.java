@@ -2,7 +2,9 @@ package dev.windlass.server.http;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of the interface.
@@ -10,6 +12,7 @@ import java.util.function.Function;
  * @param pattern a path, of which one segment may be a {@code {placeholder}}
  * @param parameters the names that its query may have, which can depend on the path
  * @param takesBody whether its endpoint reads a body
+ * @param start see {@link #startedBy}
  */
 public record Route(
         String method,
@@ -18,7 +21,8 @@ public record Route(
         Lane lane,
         Endpoint endpoint,
         Function<Call, List<String>> parameters,
-        boolean takesBody) {
+        boolean takesBody,
+        @Nullable Function<Call, CompletableFuture<?>> start) {
     /** Answers a request on a thread of its own, which it may block. It refuses by throwing a {@link Problem}. */
     @FunctionalInterface
     public interface Endpoint {
@@ -27,7 +31,7 @@ public record Route(
 
     /** Creates a route that refuses every parameter, and any body. */
     public Route(String method, String pattern, Access access, Lane lane, Endpoint endpoint) {
-        this(method, pattern, access, lane, endpoint, _ -> List.of(), false);
+        this(method, pattern, access, lane, endpoint, _ -> List.of(), false, null);
     }
 
     public Route taking(String... names) {
@@ -36,50 +40,22 @@ public record Route(
     }
 
     public Route taking(Function<Call, List<String>> names) {
-        return new Route(method, pattern, access, lane, endpoint, names, takesBody);
+        return new Route(method, pattern, access, lane, endpoint, names, takesBody, start);
     }
 
     public Route withBody() {
-        return new Route(method, pattern, access, lane, endpoint, parameters, true);
+        return new Route(method, pattern, access, lane, endpoint, parameters, true, start);
     }
 
     public Route answeredBy(Endpoint other) {
-        return new Route(method, pattern, access, lane, other, parameters, takesBody);
+        return new Route(method, pattern, access, lane, other, parameters, takesBody, start);
     }
 
-    List<String> methods() {
-        return method.equals("GET") ? List.of("GET", "HEAD") : List.of(method);
-    }
-
-    static List<String> segments(String path) {
-        return List.of(path.split("/", -1));
-    }
-
-    boolean matches(List<String> path) {
-        List<String> expected = segments(pattern);
-        if (path.size() != expected.size()) {
-            return false;
-        }
-        for (int i = 0; i < path.size(); i++) {
-            if (!isPlaceholder(expected.get(i)) && !expected.get(i).equals(path.get(i))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Returns what a matching path has in place of the placeholder, still encoded, or else the empty string. */
-    String argument(List<String> path) {
-        List<String> expected = segments(pattern);
-        for (int i = 0; i < path.size(); i++) {
-            if (isPlaceholder(expected.get(i))) {
-                return path.get(i);
-            }
-        }
-        return "";
-    }
-
-    private static boolean isPlaceholder(String segment) {
-        return segment.startsWith("{");
+    /**
+     * Returns a route whose requests need no thread of their own. {@code work} must not block. Once its future is complete, the
+     * endpoint gets the {@linkplain Call#outcome outcome} and writes a short reply, without blocking either.
+     */
+    public Route startedBy(Function<Call, CompletableFuture<?>> work) {
+        return new Route(method, pattern, access, lane, endpoint, parameters, takesBody, work);
     }
 }

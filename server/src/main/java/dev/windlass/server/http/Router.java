@@ -1,138 +1,156 @@
 package dev.windlass.server.http;
 
 import dev.windlass.engine.memory.MemoryAccount;
-import dev.windlass.server.text.Excerpts;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import dev.windlass.server.Futures;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpHeaderValue;
-import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.io.Content;
-import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tools.jackson.core.exc.JacksonIOException;
 
-/** Hands each request to the first route that fits it, and turns every failure into a {@link Problem}. */
-final class Router extends Handler.Abstract {
-    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
-    private static final int RETRY_AFTER_SECONDS = 1;
-
-    private interface Work {
-        void run() throws IOException, InterruptedException;
-    }
-
-    private final List<Route> routes;
+/**
+ * Hands each request to the first route that fits it.
+ *
+ * <p>It is called on the thread that watches the connections, which must never block. A request that {@linkplain Route#startedBy needs
+ * no thread} is started right there, and any other is given one.
+ */
+final class Router extends Handler.Abstract.NonBlocking {
+    private final RouteTable routes;
     private final SiteGuard sites;
     private final Guard guard;
     private final MemoryAccount memory;
     private final CallThreads threads;
+    private final Executor auditedReplies;
 
-    Router(List<Route> routes, SiteGuard sites, Guard guard, MemoryAccount memory, CallThreads threads) {
-        this.memory = memory;
-        this.threads = threads;
-        this.routes = routes;
+    /** {@code auditedReplies} sends the replies that have no thread, if their guard may block before it lets them go. */
+    Router(
+            List<Route> routes,
+            SiteGuard sites,
+            Guard guard,
+            MemoryAccount memory,
+            CallThreads threads,
+            Executor auditedReplies) {
+        this.routes = new RouteTable(routes);
         this.sites = sites;
         this.guard = guard;
+        this.memory = memory;
+        this.threads = threads;
+        this.auditedReplies = auditedReplies;
     }
 
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
         // An endpoint that waits for a window is not idle. Reads and writes that stall still time out.
         request.addIdleTimeoutListener(_ -> false);
-        orFail(request, response, callback, () -> dispatch(request, response, callback));
-        return true;
-    }
-
-    private void orFail(Request request, Response response, Callback callback, Work work) {
-        try {
-            work.run();
-        } catch (Problem problem) {
-            refuse(problem, request, response, callback);
-        } catch (IOException | UncheckedIOException | JacksonIOException | InterruptedException e) {
-            callback.failed(new EofException(e));
-        } catch (RuntimeException e) {
-            LOG.error("Could not answer {} {}", request.getMethod(), Excerpts.quote(path(request)), e);
-            refuse(
-                    new Problem(HttpStatus.INTERNAL_SERVER_ERROR_500, "Internal error: " + e),
-                    request,
-                    response,
-                    callback);
-        }
-    }
-
-    /** Answers a request that Jetty itself refused, before any route saw it. */
-    static boolean refuseMalformed(Request request, Response response, Callback callback) {
-        String detail = "The request is not valid HTTP: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
-        // Jetty answers a request line that it cannot make out with a 505, although the mistake is the client's.
-        int status = HttpStatus.isClientError(response.getStatus()) ? response.getStatus() : HttpStatus.BAD_REQUEST_400;
-        send(new Problem(status, detail), response, callback);
+        Exchange exchange = new Exchange(request, response, callback, routes);
+        exchange.orFail(() -> dispatch(exchange));
         return true;
     }
 
     static String routeOf(Request request) {
-        return request.getAttribute(Route.class.getName()) instanceof Route route
-                ? route.method() + " " + route.pattern()
-                : "none";
+        return request.getAttribute(Route.class.getName()) instanceof String name ? name : "none";
     }
 
-    private void dispatch(Request request, Response response, Callback callback)
-            throws IOException, InterruptedException {
-        List<String> path = Route.segments(path(request));
-        Optional<Route> found = routes.stream()
-                .filter(candidate -> candidate.methods().contains(request.getMethod()) && candidate.matches(path))
-                .findFirst();
-        Guard.Visit visit = admit(request, found);
-        Route route = found.orElseThrow();
-        Work answer = () -> {
-            answer(route, path, visit, request, response);
-            callback.succeeded();
-        };
+    private void dispatch(Exchange exchange) throws InterruptedException {
+        Request request = exchange.request();
+        Optional<RouteTable.Match> found = routes.find(request.getMethod(), exchange.path());
+        try {
+            LimitedConnector.refuseIfSurplus(request);
+            sites.check(request);
+        } catch (Problem problem) {
+            found.ifPresent(match -> noteTurnedAway(match.route(), problem));
+            throw problem;
+        }
+        RouteTable.Match match = found.orElseThrow(() -> routes.refusalOf(exchange.path()));
+        request.setAttribute(Route.class.getName(), match.name());
+        Guard.Arrival arrival = arrival(request, match.route());
+        if (match.route().start() == null
+                || !guard.admitsAtOnce(arrival)
+                || !tryWithoutThread(exchange, match, admit(arrival, match.route()))) {
+            request.getContext().execute(() -> exchange.orFail(() -> answerOnThread(exchange, match, arrival)));
+        }
+    }
+
+    private Guard.Visit admit(Guard.Arrival arrival, Route route) throws InterruptedException {
+        try {
+            return guard.admit(arrival);
+        } catch (Problem problem) {
+            noteTurnedAway(route, problem);
+            throw problem;
+        }
+    }
+
+    private static void noteTurnedAway(Route route, Problem problem) {
+        if (problem.isTemporary()) {
+            route.lane().noteTurnedAway();
+        }
+    }
+
+    private void answerOnThread(Exchange exchange, RouteTable.Match match, Guard.Arrival arrival)
+            throws InterruptedException {
+        Route route = match.route();
+        Guard.Visit visit = admit(arrival, route);
+        Runnable answer = () -> exchange.orFail(visit, () -> {
+            try (Lane.Pass pass =
+                            route.lane().enter(Objects.requireNonNullElse(arrival.idempotencyKey(), ""), threads);
+                    CallRoom room = new CallRoom(memory, route.lane(), pass::noteDelay)) {
+                room.holdOnly(0);
+                exchange.newReply(visit).sendAnswer(route.endpoint(), Call.of(exchange.request(), match, room, visit));
+            }
+            exchange.callback().succeeded();
+        });
         if (route.lane().onlyWaits()) {
-            Thread.startVirtualThread(() -> orFail(request, response, callback, answer));
+            Thread.startVirtualThread(answer);
         } else {
             answer.run();
         }
     }
 
-    private Guard.Visit admit(Request request, Optional<Route> found) throws IOException, InterruptedException {
+    /** Tells whether it has taken the request on. It does not if that would mean waiting for memory. */
+    private boolean tryWithoutThread(Exchange exchange, RouteTable.Match match, Guard.Visit visit) {
+        Route route = match.route();
+        CallRoom room = new CallRoom(memory, route.lane(), () -> {});
+        if (!room.tryHoldWithoutThread()) {
+            room.close();
+            return false;
+        }
+        CompletableFuture<Call> ended = start(exchange, match, room, visit);
+        var _ = ended.whenCompleteAsync(
+                (_, _) -> exchange.orFail(visit, () -> {
+                    room.close();
+                    exchange.newReply(visit)
+                            .sendShortAnswer(route.endpoint(), Futures.resultOf(ended), exchange.callback());
+                }),
+                replier(exchange, visit, ended));
+        return true;
+    }
+
+    /** Returns the call once its work has ended, well or not. It fails if the call is refused before that. */
+    private static CompletableFuture<Call> start(
+            Exchange exchange, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
         try {
-            LimitedConnector.refuseIfSurplus(request);
-            sites.check(request);
-            Route route = found.orElseThrow(() -> noRoute(request));
-            request.setAttribute(Route.class.getName(), route);
-            return guard.admit(arrival(request, route));
-        } catch (Problem problem) {
-            if (problem.isTemporary()) {
-                found.ifPresent(route -> route.lane().noteTurnedAway());
-            }
-            throw problem;
+            Call call = Call.of(exchange.request(), match, room, visit);
+            Lane.Pass pass = match.route().lane().enterWithoutThread();
+            return call.start().handle((_, _) -> {
+                pass.close();
+                return call;
+            });
+        } catch (RuntimeException refusal) {
+            return CompletableFuture.failedFuture(refusal);
         }
     }
 
-    private void answer(Route route, List<String> path, Guard.Visit visit, Request request, Response response)
-            throws IOException, InterruptedException {
-        String key = Objects.requireNonNullElse(request.getHeaders().get("Idempotency-Key"), "");
-        try (Lane.Pass pass = route.lane().enter(key, threads);
-                CallRoom room = new CallRoom(memory, route.lane(), pass::noteDelay)) {
-            room.holdOnly(0);
-            addCommonHeaders(response);
-            Call call = new Call(request, route.argument(path), room, visit);
-            call.requireOnlyWhatIsTakenBy(route);
-            new Reply(response, visit).sendAnswer(route.endpoint(), call);
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            visit.onFailure(e instanceof Problem problem ? problem.status() : null);
-            throw e;
+    /** Sending is most of a lookup's work, so it is not left to the engine's thread on which the answer arrives. */
+    private Executor replier(Exchange exchange, Guard.Visit visit, CompletableFuture<Call> ended) {
+        if (!visit.equals(Guard.Visit.UNWATCHED)) {
+            return auditedReplies;
         }
+        return ended.isDone() ? Runnable::run : LimitedConnector.selectorOf(exchange.request());
     }
 
     private static Guard.Arrival arrival(Request request, Route route) {
@@ -143,67 +161,5 @@ final class Router extends Handler.Abstract {
                 request.getHttpURI().getPathQuery(),
                 request.getHeaders().get(HttpHeader.AUTHORIZATION),
                 request.getHeaders().get("Idempotency-Key"));
-    }
-
-    private Problem noRoute(Request request) {
-        String allowed = allowedMethods(request);
-        String path = Excerpts.quote(path(request));
-        return allowed.isEmpty()
-                ? new Problem(HttpStatus.NOT_FOUND_404, "There is no call at " + path)
-                : new Problem(HttpStatus.METHOD_NOT_ALLOWED_405, path + " takes only " + allowed);
-    }
-
-    private String allowedMethods(Request request) {
-        List<String> path = Route.segments(path(request));
-        return String.join(
-                ", ",
-                routes.stream()
-                        .filter(route -> route.matches(path))
-                        .flatMap(route -> route.methods().stream())
-                        .distinct()
-                        .toList());
-    }
-
-    private void refuse(Problem problem, Request request, Response response, Callback callback) {
-        if (response.isCommitted()) {
-            callback.failed(new EofException(problem));
-            return;
-        }
-        response.reset();
-        switch (problem.status()) {
-            case HttpStatus.UNAUTHORIZED_401 -> response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
-            case HttpStatus.METHOD_NOT_ALLOWED_405 ->
-                response.getHeaders().put(HttpHeader.ALLOW, allowedMethods(request));
-            default -> {}
-        }
-        if (problem.isClosing()) {
-            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
-        }
-        // Most clients send their whole body before they read. If the rest were not discarded, they would see a reset
-        // connection in place of the refusal. Discarding holds no thread and no memory.
-        Runnable discardBody = () -> Content.Source.consumeAll(request, Callback.from(callback::succeeded));
-        send(problem, response, Callback.from(discardBody, callback::failed));
-    }
-
-    private static void send(Problem problem, Response response, Callback callback) {
-        response.setStatus(problem.status());
-        addCommonHeaders(response);
-        response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.MEDIA_TYPE);
-        if (problem.isTemporary()) {
-            response.getHeaders().put(HttpHeader.RETRY_AFTER, RETRY_AFTER_SECONDS);
-        }
-        response.write(true, ByteBuffer.wrap(problem.toJson()), callback);
-    }
-
-    private static void addCommonHeaders(Response response) {
-        response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store").put("X-Content-Type-Options", "nosniff");
-        if (LimitedConnector.shouldClose(response.getRequest())) {
-            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
-        }
-    }
-
-    /** Returns the path as it was sent. Decoding it before splitting it would break ids that hold a slash. */
-    private static String path(Request request) {
-        return Objects.requireNonNullElse(request.getHttpURI().getPath(), "");
     }
 }

@@ -41,6 +41,12 @@ final class KnownTokens {
         return Optional.ofNullable(copy.byHash.get(sha256));
     }
 
+    /** Looks only in the copy, and finds nothing in one that is too old. */
+    Optional<Token> findAtOnce(String sha256) {
+        Copy seen = copy;
+        return isOlderThan(seen, MAX_AGE) ? Optional.empty() : Optional.ofNullable(seen.byHash.get(sha256));
+    }
+
     /** Never waits. Throws a 503 if this node cannot be sure. */
     boolean isStillValid(Token token) {
         return believedCopy().byHash.containsKey(token.sha256());

@@ -100,6 +100,12 @@ public final class NodeSecurity implements Guard {
                 : requireStarted().guard.admit(arrival);
     }
 
+    @Override
+    public boolean admitsAtOnce(Arrival arrival) {
+        Started parts = started;
+        return parts != null && parts.guard.admitsAtOnce(arrival);
+    }
+
     private TokenCalls calls() {
         return requireStarted().calls;
     }

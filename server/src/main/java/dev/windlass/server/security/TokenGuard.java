@@ -50,6 +50,16 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         return new Watched(arrival, token, kind);
     }
 
+    /** Strangers wait for the voters, and refusals and changes for the audit log. */
+    @Override
+    public boolean admitsAtOnce(Arrival arrival) {
+        return arrival.access() == Access.READ
+                && hashOf(arrival.authorization())
+                        .flatMap(tokens::findAtOnce)
+                        .filter(token -> token.roles().contains(Role.READ) && !token.hasExpired(clock.millis()))
+                        .isPresent();
+    }
+
     private static Optional<Kind> kindOf(Arrival arrival) {
         return switch (arrival.access()) {
             case PUBLIC, ANY_ROLE -> Optional.empty();
@@ -85,11 +95,16 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
     }
 
     private Optional<Token> identify(@Nullable String authorization) throws InterruptedException {
+        Optional<String> hash = hashOf(authorization);
+        return hash.isPresent() ? tokens.find(hash.get()) : Optional.empty();
+    }
+
+    private static Optional<String> hashOf(@Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             return Optional.empty();
         }
         String secret = authorization.substring(SCHEME.length()).strip();
-        return Secrets.isWellFormed(secret) ? tokens.find(Secrets.hash(secret)) : Optional.empty();
+        return Secrets.isWellFormed(secret) ? Optional.of(Secrets.hash(secret)) : Optional.empty();
     }
 
     private final class Watched implements Visit {

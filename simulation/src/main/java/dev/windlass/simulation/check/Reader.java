@@ -1,5 +1,6 @@
 package dev.windlass.simulation.check;
 
+import dev.windlass.api.PublishedWindow;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
@@ -10,7 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The calls that read a cluster, each on one node and checked as its answer arrives. */
 public final class Reader {
@@ -53,8 +58,7 @@ public final class Reader {
         return caller.ask(node, "readLatest", engine -> {
                     long shownBefore = shown;
                     try {
-                        Results results = engine.readLatest(window ->
-                                new Results(window.window(), cluster.workload().read(window)));
+                        Results results = readLatest(engine);
                         showAsLatest(results.window(), shownBefore, node);
                         audit.sawResults(Invariant.RESULTS_ARE_EXACT, who(node), results.window(), results.facts());
                     } catch (EngineException e) {
@@ -70,6 +74,21 @@ public final class Reader {
                     return true;
                 })
                 .isPresent();
+    }
+
+    /** Half of the reads find their window as a lookup of one account does. */
+    private Results readLatest(Engine engine) {
+        Function<PublishedWindow, Results> read =
+                window -> new Results(window.window(), cluster.workload().read(window));
+        if (cluster.world().chance(0.5)) {
+            return engine.readLatest(read);
+        }
+        try {
+            return read.apply(engine.readAsync(OptionalLong.empty(), CompletableFuture::completedFuture)
+                    .join());
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof EngineException cause ? cause : e;
+        }
     }
 
     public Optional<ClusterStatus> status(int node) {

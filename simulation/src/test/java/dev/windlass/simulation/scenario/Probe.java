@@ -62,11 +62,14 @@ final class Probe {
                     anyCall.run();
                     channel.combiner().combine(into, intoRow, from, fromRow);
                 });
-            case Query(String name, Routing routing, Query.Handler handler) ->
-                new Query(name, routing, (request, state) -> {
+            case Query(String name, Routing routing, Query.Handler handler) -> {
+                Query.Handler probed = (request, state) -> {
                     anyCall.run();
                     return answer.apply(handler.answer(request, state));
-                });
+                };
+                Query.BriefHandler brief = probed::answer;
+                yield new Query(name, routing, handler instanceof Query.BriefHandler ? brief : probed);
+            }
             default -> declared;
         };
     }
