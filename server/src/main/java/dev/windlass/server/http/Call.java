@@ -105,11 +105,9 @@ public final class Call {
 
     CompletableFuture<?> start() {
         if (started == null) {
-            try {
-                started = Objects.requireNonNull(work).apply(this);
-            } catch (RuntimeException e) {
-                started = CompletableFuture.failedFuture(e);
-            }
+            // Whatever the work throws becomes its outcome, so that the call's place and memory are given back.
+            started = CompletableFuture.completedFuture(this)
+                    .thenCompose(call -> Objects.requireNonNull(work).apply(call));
         }
         return started;
     }

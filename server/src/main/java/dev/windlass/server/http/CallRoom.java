@@ -23,9 +23,6 @@ public final class CallRoom implements AutoCloseable {
     /** The request and its reply as objects, the buffers of a JSON writer, and the stack of a fiber or a virtual thread. */
     private static final int WAITING_CALL_BYTES = 28 << 10;
 
-    /** The request and its reply as objects, and one row on its way. */
-    private static final int THREADLESS_CALL_BYTES = 4 << 10;
-
     private static final int WORKING_CALL_BYTES = WAITING_CALL_BYTES + Reply.BUFFER_BYTES;
 
     private final MemoryAccount account;
@@ -76,9 +73,9 @@ public final class CallRoom implements AutoCloseable {
         ownBytes += bytes;
     }
 
-    /** Gets all that a call without a thread needs, if that can be had at once. */
+    /** Gets all that a call without a thread needs, if that can be had at once. When a node fails, each such call takes a fiber. */
     boolean tryHoldWithoutThread() {
-        return reservation.tryResize(THREADLESS_CALL_BYTES);
+        return reservation.tryResize(WAITING_CALL_BYTES);
     }
 
     CallMemory memory() {

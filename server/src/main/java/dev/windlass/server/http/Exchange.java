@@ -59,7 +59,8 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
         } catch (IOException | UncheckedIOException | JacksonIOException | InterruptedException e) {
             visit.onFailure(null);
             callback.failed(new EofException(e));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
+            // Jetty does not see what is thrown on our threads, and would leave the client waiting for ever.
             visit.onFailure(null);
             LOG.error("Could not answer {} {}", request.getMethod(), Excerpts.quote(path()), e);
             refuse(new Problem(HttpStatus.INTERNAL_SERVER_ERROR_500, "Internal error: " + e));

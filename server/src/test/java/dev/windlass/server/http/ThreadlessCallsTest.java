@@ -23,6 +23,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreadlessCallsTest {
     private static final int PLACES = 200;
@@ -109,6 +111,19 @@ class ThreadlessCallsTest {
                     .map(target -> node.get(target).status())
                     .containsExactly(200, 404, 200, 400);
             assertThat(audited).containsExactly("/1 200", "/2 404", "/3 200", "/4?what=1 400");
+        }
+    }
+
+    /** The second is not admitted at once, and so is answered on a thread. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anErrorIsAnsweredAndFreesTheCallsMemory(boolean withoutThread) throws IOException {
+        Guard guard = withoutThread ? Guard.OPEN : _ -> Guard.Visit.UNWATCHED;
+        try (HttpServer server = serve(guard, _ -> {
+            throw new StackOverflowError();
+        })) {
+            assertThat(new Caller(server.port()).get("/1").status()).isEqualTo(500);
+            assertThat(capacity.memory().reservedBytes(Use.READS)).isZero();
         }
     }
 
