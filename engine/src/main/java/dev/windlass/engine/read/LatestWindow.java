@@ -244,6 +244,8 @@ public final class LatestWindow {
         round.outcome.completeExceptionally(failure);
         if (queued != null) {
             queued.outcome.completeExceptionally(failure);
+            // A read that an earlier round has served may wait for this start too.
+            queued.start.complete(null);
         }
     }
 }

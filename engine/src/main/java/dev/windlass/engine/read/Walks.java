@@ -34,6 +34,9 @@ public final class Walks {
 
     private static final double WEIGHT_OF_LAST_WALK = 1.0 / 32;
 
+    /** A walk that took longer has met a pause, and says nothing about how long to wait for the next. */
+    private static final long MAX_USUAL_MILLIS = 4 * Rpc.LATE_MILLIS;
+
     private final NodeContext node;
     private final LocalCopies copies;
     private final Holders holders;
@@ -135,8 +138,11 @@ public final class Walks {
         if (walk == null) {
             return;
         }
-        double usual = usualMillis;
-        usualMillis = usual + WEIGHT_OF_LAST_WALK * (node.fibers().now() - walk.startedAt - usual);
+        long tookMillis = node.fibers().now() - walk.startedAt;
+        if (tookMillis <= MAX_USUAL_MILLIS) {
+            double usual = usualMillis;
+            usualMillis = usual + WEIGHT_OF_LAST_WALK * (tookMillis - usual);
+        }
         if (walked.row().get(0, 0) == PublishedWindow.END) {
             underWay.remove(walked.number());
             walk.result.complete(walked.row());

@@ -3,6 +3,9 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.Labels;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
@@ -10,7 +13,9 @@ import dev.windlass.simulation.world.NodeProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -100,6 +105,47 @@ class ReadsThroughFaultsTest {
             assertThat(s.clients.reader().shown()).isEqualTo(nextWindow);
             finish(s, CompletableFuture.completedFuture(null));
         });
+    }
+
+    /** Lookups that were under way through the pause must not teach their node that lookups take seconds. */
+    @Test
+    void afterTheReadersOwnNodeWasPaused() {
+        Scenario s = scenario(3);
+        s.run(() -> {
+            warmUp(s);
+            NodeProcess reader = s.cluster.process(nodeOf(s, Victim.WORKER));
+            ComponentsReader[] window = new ComponentsReader[1];
+            reader.start(() -> window[0] = ComponentsJob.CONTRACTION.reader(
+                    s.cluster.engine(reader.node()).open(nextWindow - 1)));
+            s.await("open the window", () -> window[0] != null);
+            List<CompletableFuture<Labels>> paused = new ArrayList<>();
+            reader.start(() -> {
+                paused.addAll(lookUpAll(window[0]));
+                reader.pause();
+            });
+            s.world.sleep(500);
+            reader.resume();
+            s.await("end the lookups", () -> paused.stream().allMatch(CompletableFuture::isDone));
+            s.clients.awaitHealth();
+            s.world.sleep(SETTLE_MILLIS);
+
+            List<CompletableFuture<Labels>> later = new ArrayList<>();
+            strike(s, (reader.node() + 1) % s.nodes, Harm.POWER_CUT);
+            reader.start(() -> later.addAll(lookUpAll(window[0])));
+            s.world.sleep(MAX_READ_MILLIS);
+
+            assertThat(later).hasSameSizeAs(paused).isNotEmpty().allMatch(CompletableFuture::isDone);
+            assertThat(later.stream().map(lookup -> lookup.join().sizes()[0]))
+                    .containsExactlyElementsOf(paused.stream()
+                            .map(lookup -> lookup.join().sizes()[0])
+                            .toList());
+        });
+    }
+
+    private static List<CompletableFuture<Labels>> lookUpAll(ComponentsReader window) {
+        return LongStream.range(0, 50)
+                .mapToObj(account -> window.lookupAsync(AccountId.of(account)))
+                .toList();
     }
 
     private void keepReading(Scenario s, int victim) {
