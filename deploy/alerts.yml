@@ -1,10 +1,13 @@
 # Example Prometheus rules for one cluster, scraped as the job "windlass". The limits suit one-minute windows whose
-# results are due within 90 s. Every voter reports the windlass_cluster_ metrics, hence max() and min().
+# results are due within 90 s. Every voter reports the windlass_cluster_ metrics, hence max().
+# docs/troubleshooting.md says what to do about each alert.
 groups:
   - name: windlass
     rules:
       - alert: WindlassNotTakingLinks
-        expr: max(windlass_cluster_ready) == 0 or absent(windlass_cluster_ready)
+        expr: |
+          (max(windlass_cluster_ready) == 0 or absent(windlass_cluster_ready))
+            unless on () max(windlass_cluster_short_of) == 1
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The cluster accepts no links. 'windlass status' says what it waits for."}
@@ -48,36 +51,52 @@ groups:
         expr: max by (resource) (windlass_cluster_short_of) == 1
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "The cluster refuses writes for lack of {{ $labels.resource }}. 'windlass status' names the node."}
+        annotations: {summary: "The cluster refuses writes for lack of {{ $labels.resource }}. Add some, or add nodes. 'windlass status' says where and how much."}
 
+      # Restarting many nodes in turn keeps this and the next condition true for long. Such a restart stops at any failure.
       - alert: WindlassStandbysMissing
-        expr: max(windlass_cluster_partitions_without_standby) > 0
+        expr: |
+          max(windlass_cluster_partitions_without_standby) > 0
+            unless on () windlass_cluster_recent_failures{cause="planned_stop"}
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} partitions have no standby, so a failure would take longer to mend."}
 
       - alert: WindlassCopiesMissing
-        expr: max(windlass_cluster_fully_replicated) == 0
+        expr: |
+          max(windlass_cluster_fully_replicated) == 0
+            unless on () windlass_cluster_recent_failures{cause="planned_stop"}
         for: 15m
         labels: {severity: page}
         annotations: {summary: "Not every copy is in place. Stop no further node."}
+
+      - alert: WindlassNodeFailed
+        expr: max by (node, cause) (windlass_cluster_recent_failures{cause!~"planned_stop|all_down|slow|short_of_.*"}) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Node {{ $labels.node }} has failed ({{ $labels.cause }}). 'windlass status' says whether it is back, and what that cost."}
 
       - alert: WindlassNodeNotUp
         expr: max by (node) (windlass_cluster_node_not_up) == 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "Node {{ $labels.node }} is not up."}
+        annotations: {summary: "Node {{ $labels.node }} has not been up for five minutes. 'windlass status' says why."}
 
       - alert: WindlassNodeSlow
         expr: max by (node, cause) (windlass_cluster_node_slow) == 1
         for: 2m
         labels: {severity: ticket}
-        annotations: {summary: "Node {{ $labels.node }} gets no work, because its {{ $labels.cause }} is far slower than the other nodes'."}
+        annotations: {summary: "Node {{ $labels.node }} gets no work, because its {{ $labels.cause }} is far slower than the other nodes'. Check its machine."}
 
       - alert: WindlassRecoveringOften
-        expr: max(windlass_cluster_epoch) - max(windlass_cluster_epoch offset 15m) > 10
+        expr: sum(max by (node, cause) (windlass_cluster_recent_failures{cause!~"planned_stop|short_of_.*"})) > 4
         labels: {severity: ticket}
-        annotations: {summary: "Partitions were assigned {{ $value }} times in 15 minutes."}
+        annotations: {summary: "There were {{ $value }} failures in 15 minutes. 'windlass nodes failures' lists them."}
+
+      - alert: WindlassMixedReleases
+        expr: count(count by (release) (windlass_release_info)) > 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "The nodes have run {{ $value }} releases for a day. 'windlass nodes list' shows which are left to upgrade."}
 
       - alert: WindlassPushingBack
         expr: |
@@ -93,7 +112,7 @@ groups:
             / scalar(sum(rate(windlass_links_total[5m]))) > 0.01
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $value | humanizePercentage }} of links are {{ $labels.verdict }}, and will be in no window."}
+        annotations: {summary: "{{ $value | humanizePercentage }} of links are {{ $labels.verdict }}, and will be in no window. Look at the producers."}
 
       - alert: WindlassAuditLogIncomplete
         expr: increase(windlass_audit_losses_total{log=~"admin|ingest", cause="unwritten"}[1h]) > 0
@@ -110,7 +129,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The cluster is ready, but has accepted no link for minutes. Look at the producers and their dead letters."}
 
-      - alert: WindlassSlowNode
+      - alert: WindlassUnevenWork
         expr: |
           rate(windlass_loop_busy_seconds_total[10m]) > 0.1
             and rate(windlass_loop_busy_seconds_total[10m]) > 2 * scalar(avg(rate(windlass_loop_busy_seconds_total[10m])))

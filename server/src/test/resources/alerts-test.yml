@@ -29,6 +29,67 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS[20m])', eval_time: 20m, exp_samples: []}
 
+  - name: an hour of restarts in turn, to another release, fires nothing
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x160'}
+      - {series: 'windlass_cluster_epoch', values: '1+3x120 361x40'}
+      - {series: 'windlass_cluster_fully_replicated', values: '0x120 1x40'}
+      - {series: 'windlass_cluster_partitions_without_standby', values: '8x120 0x40'}
+      - {series: 'windlass_cluster_recent_failures{node="1", cause="planned_stop"}', values: '1x150 stale'}
+      - {series: 'windlass_release_info{release="old"}', values: '1x120 stale'}
+      - {series: 'windlass_release_info{release="new"}', values: '1x160'}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[80m])', eval_time: 80m, exp_samples: []}
+
+  - name: a node that does not return from a planned stop is named, and then its copies are missed
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x80'}
+      - {series: 'windlass_cluster_fully_replicated', values: '0x80'}
+      - {series: 'windlass_cluster_node_not_up{node="1", state="down"}', values: '1x80'}
+      - {series: 'windlass_cluster_recent_failures{node="1", cause="planned_stop"}', values: '1x30 stale'}
+    promql_expr_test:
+      - expr: &named 'count by (alertname, node, cause, resource) (ALERTS{alertstate="firing"})'
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="WindlassNodeNotUp", node="1"}', value: 1}
+      - expr: *named
+        eval_time: 32m
+        exp_samples:
+          - {labels: '{alertname="WindlassNodeNotUp", node="1"}', value: 1}
+          - {labels: '{alertname="WindlassCopiesMissing"}', value: 1}
+
+  - name: a crash and a pause that were over between two scrapes are named, and so is a node that keeps crashing
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'windlass_cluster_recent_failures{instance="a", node="2", cause="crash"}', values: '1x10 4x10'}
+      - {series: 'windlass_cluster_recent_failures{instance="b", node="2", cause="crash"}', values: '1x10 4x10'}
+      - {series: 'windlass_cluster_recent_failures{instance="a", node="3", cause="silence"}', values: '1x20'}
+    promql_expr_test:
+      - expr: *named
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="WindlassNodeFailed", node="2", cause="crash"}', value: 1}
+          - {labels: '{alertname="WindlassNodeFailed", node="3", cause="silence"}', value: 1}
+      - expr: 'count(ALERTS{alertname="WindlassRecoveringOften", alertstate="firing"})'
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{}', value: 1}
+
+  - name: a full cluster fires the alert that names the cause
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '0x20'}
+      - {series: 'windlass_cluster_short_of{resource="memory"}', values: '1x20'}
+      - {series: 'windlass_cluster_recent_failures{node="2", cause="short_of_memory"}', values: '1x20'}
+    promql_expr_test:
+      - expr: *named
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="WindlassFull", resource="memory"}', value: 1}
+
   - name: a producer renames a field after five minutes
     interval: 30s
     input_series:

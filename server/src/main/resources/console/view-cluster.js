@@ -1,7 +1,7 @@
 // How the cluster is doing: lag, what the next window waits for, and each node.
 
 import { html } from './dom.js';
-import { bytes, count, duration } from './format.js';
+import { bytes, count, duration, time } from './format.js';
 import { ageFigure, healthBadges, isRunning, waitsFor } from './health.js';
 import { whileCurrent } from './liveness.js';
 import { readStatus } from './status.js';
@@ -38,6 +38,7 @@ export async function render({ api }) {
       { name: 'lag', title: 'Publish lag', hint: 'From when a window was due to close until it was published' },
       windowChart(recent, lagOf, duration)),
     nodesCard(status),
+    status.coordinator !== null && failuresCard(status.failures),
   ];
 }
 
@@ -61,6 +62,22 @@ function budgetsCard(status) {
     table(layout, status.budgets), ...status.budgets.map((budget) => budget.warning && note(budget.warning)));
 }
 
+function failuresCard(failures) {
+  const ifKnown = (millis) => (millis === null ? '–' : duration(millis));
+  const lasted = (failure) =>
+    (failure.ended_at === null ? badge('warning', 'Not over') : duration(failure.ended_at - failure.began_at));
+  const layout = [
+    { title: 'Began (UTC)', cell: (failure) => time(failure.began_at - (failure.began_at % 1000)) },
+    { title: 'What happened', cell: (failure) => failure.detail },
+    { title: 'Partitions', numeric: true, cell: (failure) => count(failure.partitions) },
+    { title: 'Recovered in', numeric: true, cell: (failure) => ifKnown(failure.recovery_ms) },
+    { title: 'Worst lag', numeric: true, cell: (failure) => ifKnown(failure.worst_lag_ms) },
+    { title: 'Lasted', numeric: true, cell: lasted },
+  ];
+  return card({ name: 'failures', title: 'Failures', hint: 'With planned stops, newest first' },
+    failures.length > 0 ? table(layout, failures) : note('There have been none.'));
+}
+
 function nodesCard(status) {
   const roles = (node) =>
     [node.id === status.coordinator && 'coordinator', node.id === status.node && 'serves this page'].filter(Boolean);
@@ -68,6 +85,7 @@ function nodesCard(status) {
     { title: 'Node', cell: (node) => node.id },
     { title: 'State', cell: (node) => badge(TONES[node.state], node.state) },
     { title: 'Address', cell: (node) => node.url },
+    { title: 'Release', cell: (node) => node.release ?? '–' },
     { title: 'Role', cell: (node) => roles(node).join(', ') },
     { title: 'Partitions', numeric: true, cell: (node) => (node.state === 'unknown' ? '–' : count(node.partitions)) },
     { title: 'Doing', cell: (node) => node.detail },

@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeListing(
         int version, boolean settled, @Nullable String waitingFor, String nodesOption, List<Node> nodes) {
-    /** {@code state} is {@code member}, {@code expected}, {@code retiring} or {@code retired}. */
-    public record Node(int id, @Nullable String address, boolean voter, String state) {}
+    /** {@code state} is {@code member}, {@code expected}, {@code retiring} or {@code retired}. Only a running node has a {@code release}. */
+    public record Node(
+            int id,
+            @Nullable String address,
+            boolean voter,
+            String state,
+            @Nullable String release) {}
 
     public List<Node> inState(String state) {
         return nodes.stream().filter(node -> node.state().equals(state)).toList();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param clock {@code wall} or {@code manual}
  * @param futureWindows how many windows after the current one take links
  * @param jobFailure where and why the job's own code has failed on the next window; null if it has not, or is cancelled
+ * @param failures the latest ones, newest first
  */
 public record Status(
         boolean ready,
@@ -27,10 +28,12 @@ public record Status(
         int futureWindows,
         List<Node> nodes,
         List<Budget> budgets,
-        @Nullable String jobFailure) {
+        @Nullable String jobFailure,
+        List<Failure> failures) {
 
     public Status {
         budgets = Objects.requireNonNullElse(budgets, List.of());
+        failures = Objects.requireNonNullElse(failures, List.of());
     }
 
     /** What the cluster would need of {@code memory} or {@code disk} after losing a node. At the limit it refuses writes. */
@@ -41,12 +44,29 @@ public record Status(
             long limitBytes,
             @Nullable String warning) {}
 
-    /** One node, with what it is busy with or what is wrong. */
+    /** One node, with what it is busy with or what is wrong, and its release if it is running. */
     public record Node(
             int id,
             String state,
             @Nullable String url,
-            @Nullable String detail) {}
+            @Nullable String detail,
+            @Nullable String release) {}
+
+    /**
+     * A failure, a planned stop or a shortage.
+     *
+     * @param node null if all were down
+     * @param detail what happened, in words
+     * @param endedAt null while it lasts
+     * @param cost in words; empty if there was none
+     */
+    public record Failure(
+            @Nullable Integer node,
+            String cause,
+            String detail,
+            long beganAt,
+            @Nullable Long endedAt,
+            String cost) {}
 
     /** Says in words which budgets are nearly or quite used up. */
     public List<String> warnings() {

@@ -78,7 +78,17 @@ public final class ClusterPlatform implements AutoCloseable {
                     own(DirectorySize.watch(BookKeeperLedgers.directoryOf(config))),
                     own(DirectorySize.watch(copies)));
             this.platform = new Platform(
-                    cluster, scheduler, network, ledgers, metadata, scratch, pages, memory, disk, known::lineup);
+                    cluster,
+                    Release.NAME,
+                    scheduler,
+                    network,
+                    ledgers,
+                    metadata,
+                    scratch,
+                    pages,
+                    memory,
+                    disk,
+                    known::lineup);
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;

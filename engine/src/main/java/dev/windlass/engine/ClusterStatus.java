@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param backlogBytes memory for accepted input that no loop has finished with
  * @param blockedBy what the next window is waiting for, in words
  * @param jobFailure where and why the job's own code has failed on the next window; empty if it has not, or is cancelled
+ * @param failures the latest ones, oldest first
  */
 public record ClusterStatus(
         boolean ready,
@@ -30,11 +31,13 @@ public record ClusterStatus(
         String blockedBy,
         Reserves reserves,
         List<NodeStatus> nodes,
-        String jobFailure) {
+        String jobFailure,
+        List<Failure> failures) {
 
     /** Returns the status that a node gives while it cannot be sure of the cluster's progress. */
     public static ClusterStatus unsure(ClockMode clock, long epoch, String cause, List<NodeStatus> nodes) {
-        return new ClusterStatus(false, false, null, null, clock, null, epoch, 0, cause, Reserves.UNKNOWN, nodes, "");
+        return new ClusterStatus(
+                false, false, null, null, clock, null, epoch, 0, cause, Reserves.UNKNOWN, nodes, "", List.of());
     }
 
     /** Returns this status with another window as the latest published one. */
@@ -53,7 +56,8 @@ public record ClusterStatus(
                 blockedBy,
                 reserves,
                 nodes,
-                jobFailure);
+                jobFailure,
+                failures);
     }
 
     /**
@@ -72,15 +76,22 @@ public record ClusterStatus(
         }
     }
 
-    /** How one node is doing. {@code detail} says what it is busy with or what is wrong, and {@code slow} why it is excluded as slow, if it is. */
+    /**
+     * How one node is doing.
+     *
+     * @param detail what it is busy with, or what is wrong
+     * @param slow why it is excluded as slow, if it is
+     * @param release the one that it runs, if it answers
+     */
     public record NodeStatus(
             int id,
             NodeState state,
             int partitions,
             String detail,
-            @Nullable Bottleneck slow) {
+            @Nullable Bottleneck slow,
+            @Nullable String release) {
         public NodeStatus(int id, NodeState state, int partitions, String detail) {
-            this(id, state, partitions, detail, null);
+            this(id, state, partitions, detail, null, null);
         }
     }
 

@@ -14,6 +14,7 @@ import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.read.ExportSeats;
 import dev.windlass.engine.read.Reads;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.worker.Worker;
 import java.time.Duration;
 import java.util.List;
@@ -58,8 +59,20 @@ public final class Node implements Engine {
         return backups;
     }
 
-    /** Comes before a planned end of the process, so that reads need not wait for a failover. It gives up after the limit. */
+    /** Has the coming end of a node's process recorded as planned. If that fails within the limit, it counts as a crash. */
+    public void announceStop(int node, Duration limit) {
+        fibers.enter(() -> {
+            try {
+                return context.router().callCoordinator(new CoordinatorCalls.AnnounceStop(node), limit.toMillis());
+            } catch (EngineException _) {
+                return new Request.Done();
+            }
+        });
+    }
+
+    /** Comes before a planned end of the process, so that reads need not wait for a failover. Each of its two steps gives up after the limit. */
     public void handOver(Duration limit) {
+        announceStop(context.id(), limit);
         fibers.enter(() -> {
             worker.handOver(limit.toMillis());
             return true;

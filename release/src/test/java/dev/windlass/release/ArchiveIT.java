@@ -31,7 +31,7 @@ class ArchiveIT {
     @BeforeAll
     static void install() throws IOException {
         home = Files.createDirectory(directory.resolve("opt with a space"));
-        unpackInto(home);
+        new Programs(directory).unpackArchiveInto(home);
         run(new ProcessBuilder(home.resolve("bin/windlass").toString(), "warm-up"));
         Files.createSymbolicLink(directory.resolve("windlass"), home.resolve("bin/windlass"));
         Files.writeString(directory.resolve("links.csv"), LINKS);
@@ -84,7 +84,7 @@ class ArchiveIT {
         for (String earlier : List.of("lib/server", "lib/0.3.0-20270101T000000/server")) {
             Files.createFile(Files.createDirectories(upgraded.resolve(earlier)).resolve("left-over.jar"));
         }
-        unpackInto(upgraded);
+        new Programs(directory).unpackArchiveInto(upgraded);
 
         ProcessBuilder version = new ProcessBuilder("sh", "-c", "bin/windlass --version 2>&1");
         version.directory(upgraded.toFile()).environment().put("WINDLASS_JAVA_OPTS", "-XshowSettings:properties");
@@ -159,11 +159,6 @@ class ArchiveIT {
         }
     }
 
-    private static void unpackInto(Path folder) throws IOException {
-        run(new ProcessBuilder("tar", "-xzf", System.getProperty("windlass.archive"), "--strip-components=1")
-                .directory(folder.toFile()));
-    }
-
     private static ProcessBuilder client(String address, String role, String... arguments) throws IOException {
         ProcessBuilder command = windlass(arguments);
         command.environment().put("WINDLASS_URL", "https://" + address);
@@ -182,18 +177,7 @@ class ArchiveIT {
         return command;
     }
 
-    /** Waits for a successful end, and returns the standard output. */
     private static String run(ProcessBuilder command) throws IOException {
-        Path out = Files.createTempFile(directory, "stdout", ".txt");
-        Path err = Files.createTempFile(directory, "stderr", ".txt");
-        Process process =
-                command.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
-        try {
-            int status = process.onExit().orTimeout(5, TimeUnit.MINUTES).join().exitValue();
-            assertThat(status).as(Files.readString(err)).isZero();
-            return Files.readString(out);
-        } finally {
-            process.destroyForcibly();
-        }
+        return new Programs(directory).run(command);
     }
 }

@@ -54,6 +54,7 @@ class MetricsIT {
                     "the wall clock", () -> scrape(cluster).containsKey("windlass_cluster_overdue_seconds"));
             cluster.process(2).destroyForcibly();
             await(cluster, "windlass_cluster_node_not_up{node=\"2\",state=\"down\"}", 1);
+            await(cluster, "windlass_cluster_recent_failures{cause=\"crash\",node=\"2\"}", 1);
             await(cluster, "windlass_cluster_fully_replicated", 0);
 
             cluster.process(1).destroyForcibly();
@@ -71,6 +72,7 @@ class MetricsIT {
                     .containsOnly(
                             "windlass_cluster_overdue_seconds",
                             "windlass_cluster_node_not_up",
+                            "windlass_cluster_recent_failures",
                             "windlass_cluster_node_slow");
         }
     }

@@ -8,6 +8,7 @@ import dev.windlass.cluster.metadata.PeerCalls;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Node;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,7 @@ public final class Resizer {
     private final Supplier<ClusterStatus> status;
 
     /** The latest list. {@code waitingFor} is empty once no step is left and the cluster is fully replicated. */
-    public record Outlook(NodeList list, Optional<String> waitingFor) {}
+    public record Outlook(NodeList list, ClusterStatus status, Optional<String> waitingFor) {}
 
     private Resizer(NodeConfig config, NodeRegister register, Supplier<ClusterStatus> status) {
         this.config = config;
@@ -35,10 +36,10 @@ public final class Resizer {
     }
 
     /** From now on this node also carries steps out, whenever it is the coordinator. */
-    public static Resizer start(NodeConfig config, NodeRegister register, Supplier<ClusterStatus> status) {
-        Resizer resizer = new Resizer(config, register, status);
+    public static Resizer start(NodeConfig config, NodeRegister register, Node node) {
+        Resizer resizer = new Resizer(config, register, node::status);
         if (config.id() < EngineSettings.MAX_VOTERS) {
-            Thread.ofPlatform().name("steward").daemon().start(new Steward(resizer.writer, status)::run);
+            Thread.ofPlatform().name("steward").daemon().start(new Steward(resizer.writer, node)::run);
         }
         return resizer;
     }
@@ -76,7 +77,7 @@ public final class Resizer {
         } catch (IOException e) {
             throw EngineException.unavailable("Node " + id + " did not answer: " + e.getMessage());
         }
-        return new Outlook(before.list(), Optional.of("node " + id + " to start again"));
+        return new Outlook(before.list(), before.status(), Optional.of("node " + id + " to start again"));
     }
 
     private Outlook update(UnaryOperator<NodeList> change) throws InterruptedException {
@@ -85,7 +86,8 @@ public final class Resizer {
                 NodeList before = register.read();
                 NodeList after = change.apply(before);
                 if (after.equals(before) || writer.write(before, after)) {
-                    return new Outlook(after, new Readiness(after, status.get()).waitingFor());
+                    ClusterStatus now = status.get();
+                    return new Outlook(after, now, new Readiness(after, now).waitingFor());
                 }
             }
         } catch (IOException e) {

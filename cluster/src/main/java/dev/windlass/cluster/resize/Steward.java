@@ -6,10 +6,10 @@ import dev.windlass.cluster.NodeList.Newcomer;
 import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.cluster.metadata.PeerCalls;
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.Node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,16 +22,18 @@ final class Steward {
     private static final Duration INTERVAL = Duration.ofMillis(500);
     private static final int ROUNDS_PER_REMINDER = 20;
 
+    private static final Duration LONGEST_ANNOUNCEMENT = Duration.ofSeconds(2);
+
     private final NodeConfig config;
     private final NodeRegister register;
     private final ListWriter writer;
-    private final Supplier<ClusterStatus> status;
+    private final Node engine;
 
-    Steward(ListWriter writer, Supplier<ClusterStatus> status) {
+    Steward(ListWriter writer, Node engine) {
         this.config = writer.config();
         this.register = writer.register();
         this.writer = writer;
-        this.status = status;
+        this.engine = engine;
     }
 
     void run() {
@@ -41,7 +43,7 @@ final class Steward {
                 NodeList list = config.known().list();
                 boolean remind = list.version() > 0 && round % ROUNDS_PER_REMINDER == 0;
                 if (list.isChanging() || remind) {
-                    act(new Readiness(list, status.get()), remind);
+                    act(new Readiness(list, engine.status()), remind);
                 }
             }
         } catch (InterruptedException _) {
@@ -75,6 +77,8 @@ final class Steward {
                 return;
             }
         }
+        // A newcomer may take the place of a node that is running.
+        list.step().newcomers().forEach(newcomer -> engine.announceStop(newcomer.id(), LONGEST_ANNOUNCEMENT));
         if (writer.write(list, Steps.begin(list))) {
             list.step().newcomers().forEach(node -> LOG.info("Node {} is now at {}", node.id(), node.address()));
             list.step().leavers().forEach(node -> LOG.info("Node {} begins to retire", node));

@@ -92,7 +92,8 @@ class StepsTest {
                                 "",
                                 ClusterStatus.Reserves.UNKNOWN,
                                 nodes,
-                                ""))
+                                "",
+                                List.of()))
                 .obstacle();
     }
 

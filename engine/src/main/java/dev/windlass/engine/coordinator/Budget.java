@@ -43,7 +43,7 @@ final class Budget {
     /** A shortage ends only below this share of the limit, so that it does not come and go with a few pages. */
     private static final double RELIEVED_SHARE = 0.95;
 
-    private static final long LOG_MILLIS = 60_000;
+    private static final long REMINDER_MILLIS = 3_600_000;
 
     /** The stored sizes of one node's partitions may be wrong by this share of its memory. */
     private static final int CAPACITY_PER_TOLERATED_BYTE = 32;
@@ -54,7 +54,6 @@ final class Budget {
     private final Timeout starved;
     private final Timeout sinceProgress;
     private final Timeout sinceWarning;
-    private final Timeout sinceRefusal;
     private final Map<Resource, Forecast> forecasts = new EnumMap<>(Resource.class);
     private final Map<Resource, Room> roomsWithAllUp = new EnumMap<>(Resource.class);
     private final Map<Integer, Allowance> allowances = new HashMap<>();
@@ -71,7 +70,6 @@ final class Budget {
         this.sinceProgress = new Timeout(node.fibers()::now);
         this.starved = new Timeout(node.fibers()::now);
         this.sinceWarning = new Timeout(node.fibers()::now);
-        this.sinceRefusal = new Timeout(node.fibers()::now);
     }
 
     Footprints footprints() {
@@ -203,18 +201,13 @@ final class Budget {
                         nextWindow.inputBytes())));
     }
 
+    /** A shortage is in the {@link FailureLog}. */
     private void log() {
-        Optional<String> refusal = Optional.ofNullable(shortage).map(Room::refusal);
-        Timeout quiet = refusal.isPresent() ? sinceRefusal : sinceWarning;
-        if (!quiet.isWithin(LOG_MILLIS)) {
-            refusal.or(() -> rooms().stream()
-                            .filter(Room::deservesWarning)
-                            .map(Room::warning)
-                            .findFirst())
-                    .ifPresent(message -> {
-                        LOG.warn("{}", message);
-                        quiet.restart();
-                    });
+        if (shortage == null && !sinceWarning.isWithin(REMINDER_MILLIS)) {
+            rooms().stream().filter(Room::deservesWarning).findFirst().ifPresent(room -> {
+                LOG.warn("{}", room.warning());
+                sinceWarning.restart();
+            });
         }
     }
 

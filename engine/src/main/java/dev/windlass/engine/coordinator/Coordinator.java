@@ -64,6 +64,7 @@ final class Coordinator {
     private final Signal decided;
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
     private final WallClosing closing;
+    private final FailureWatch failures;
     private Committer committer;
 
     /** Passes that have finished near a close. They go with the next write, so that they do not hold up the commit. */
@@ -127,6 +128,7 @@ final class Coordinator {
         this.planner = new Planner(node, roster, new Membership(roster, blame, placement), placement, budget, damage);
         this.pages = new HistoryPages(
                 fibers, node.platform().metadata(), node.tuning().limit(Limit.HISTORY_PAGE_COMMITS));
+        this.failures = new FailureWatch(node, roster, herald, cell.value(), () -> diagnose(Diagnosis.ANY_ECHO));
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
     }
@@ -135,6 +137,8 @@ final class Coordinator {
     void run() {
         rounds.spawn(this::keepRounds);
         rounds.spawn(budget.footprints()::keepStored);
+        rounds.spawn(failures::keepWatching);
+        rounds.spawn(failures.log()::keepStored);
         try {
             while (!tenure.isCutOff()) {
                 hasNews = false;
@@ -183,6 +187,10 @@ final class Coordinator {
         return cell.value();
     }
 
+    FailureWatch failures() {
+        return failures;
+    }
+
     Followers followers() {
         return followers.table();
     }
@@ -224,7 +232,8 @@ final class Coordinator {
 
     ClusterStatus status() {
         boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
-        ClusterStatus status = diagnose(Diagnosis.ANY_ECHO).status(clusterTime());
+        ClusterStatus status = diagnose(Diagnosis.ANY_ECHO)
+                .status(clusterTime(), failures.log().all());
         if (!leased) {
             // Which nodes are down matters most just now, and that takes no lease.
             return ClusterStatus.unsure(status.clock(), status.epoch(), NO_LEASE, status.nodes());
@@ -237,7 +246,7 @@ final class Coordinator {
         long sequence = status.fullyReplicated() ? herald.probe() : herald.nextSequence();
         awaitEchoes(sequence);
         readControl();
-        return diagnose(sequence).status(clusterTime());
+        return diagnose(sequence).status(clusterTime(), failures.log().all());
     }
 
     /** Waits until every member has heard all that is decided by now. */
@@ -296,6 +305,7 @@ final class Coordinator {
         }
         Optional<Plan> plan = planner.replan(next, committer, isLull(next));
         if (plan.isPresent()) {
+            failures.noteReplanning();
             committer = plan.get().epoch() == next.plan().epoch() ? committer : new Committer(node, roster);
             next = next.withPlan(plan.get());
         } else if (planner.hasPlanned()

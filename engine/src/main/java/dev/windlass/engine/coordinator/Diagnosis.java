@@ -2,7 +2,11 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.ClusterStatus.NodeStatus;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Failure;
+import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Plan;
@@ -11,10 +15,13 @@ import dev.windlass.engine.protocol.SlowNode;
 import dev.windlass.engine.state.CarriedState;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,19 +48,19 @@ record Diagnosis(
 
     private static final int COPIES = 3;
 
-    ClusterStatus status(long clusterTime) {
+    ClusterStatus status(long clusterTime, List<Failure> failures) {
         Plan plan = control.plan();
         Map<Integer, Integer> partitions = new HashMap<>();
         Arrays.stream(plan.owners()).forEach(owner -> partitions.merge(owner, 1, Integer::sum));
-        List<ClusterStatus.NodeStatus> nodes = roster.nodes()
-                .mapToObj(node -> describe(node, partitions.getOrDefault(node, 0)))
+        Set<Plan.Member> members = Set.copyOf(plan.members());
+        List<NodeStatus> nodes = roster.nodes()
+                .mapToObj(node -> describe(node, partitions.getOrDefault(node, 0), members))
                 .toList();
         return new ClusterStatus(
                 !control.progress().isRestoring()
                         && reserves.shortage() == null
                         && roster.all(plan, report -> report.input().accepting()),
-                !roster.lineup().changing()
-                        && nodes.stream().allMatch(node -> node.state() == ClusterStatus.NodeState.UP),
+                !roster.lineup().changing() && nodes.stream().allMatch(node -> node.state() == NodeState.UP),
                 control.published() == CarriedState.NO_WINDOW ? null : control.published(),
                 control.watermark().firstOpen(),
                 control.watermark().clock(),
@@ -69,34 +76,34 @@ record Diagnosis(
                         + blocker(clusterTime),
                 reserves,
                 nodes,
-                failure != null && failure.ofJob() && !cancelled ? failure.message() : "");
+                failure != null && failure.ofJob() && !cancelled ? failure.message() : "",
+                failures);
     }
 
-    private ClusterStatus.NodeStatus describe(int node, int partitions) {
+    NodeState stateOf(int node) {
+        return describe(node, 0, control.plan().members()).state();
+    }
+
+    private NodeStatus describe(int node, int partitions, Collection<Plan.Member> members) {
         Report report = roster.live(node).orElse(null);
         if (report == null) {
-            return new ClusterStatus.NodeStatus(
-                    node, ClusterStatus.NodeState.DOWN, partitions, "does not answer the coordinator");
+            return new NodeStatus(node, NodeState.DOWN, partitions, whyDown(node));
         }
-        SlowNode slow = quarantine.find(node).orElse(null);
+        BiFunction<NodeState, String, NodeStatus> status =
+                (state, detail) -> new NodeStatus(node, state, partitions, detail, null, report.release());
+        Bottleneck slow = quarantine.find(node).map(SlowNode::bottleneck).orElse(null);
         if (slow != null) {
-            return new ClusterStatus.NodeStatus(
-                    node,
-                    ClusterStatus.NodeState.EXCLUDED,
-                    partitions,
-                    slow.bottleneck().inWords(),
-                    slow.bottleneck());
+            return new NodeStatus(node, NodeState.EXCLUDED, partitions, slow.inWords(), slow, report.release());
         }
         if (roster.lineup().retiring().contains(node)) {
-            return new ClusterStatus.NodeStatus(
-                    node, ClusterStatus.NodeState.RETIRING, partitions, "is handing over its partitions and copies");
+            return status.apply(NodeState.RETIRING, "is handing over its partitions and copies");
         }
-        if (!control.plan().members().contains(new Plan.Member(node, report.incarnation()))) {
+        if (!members.contains(new Plan.Member(node, report.incarnation()))) {
             String why = roster.health(node).lacks().stream()
                     .findFirst()
                     .map(lack -> inWords(lack, report))
                     .orElse("waits to be given partitions");
-            return new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.EXCLUDED, 0, why);
+            return new NodeStatus(node, NodeState.EXCLUDED, 0, why, null, report.release());
         }
         String problem = problemOf(report).orElseGet(() -> switch (report.copies()) {
             case COMPLETE -> report.echo() >= leastEcho ? "" : "is slow to answer the coordinator";
@@ -104,15 +111,16 @@ record Diagnosis(
             case DISK_FULL -> inWords(Lack.DISK, report);
         });
         return problem.isEmpty()
-                ? new ClusterStatus.NodeStatus(
-                        node,
-                        ClusterStatus.NodeState.UP,
-                        partitions,
-                        report.loop().activity())
-                : new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.RECOVERING, partitions, problem);
+                ? status.apply(NodeState.UP, report.loop().activity())
+                : status.apply(NodeState.RECOVERING, problem);
     }
 
-    private String inWords(Lack lack, Report report) {
+    private String whyDown(int node) {
+        return roster.health(node).hasCrashed() ? "is not running" : "does not answer the coordinator";
+    }
+
+    /** Returns the rest of a sentence that begins with the node. */
+    String inWords(Lack lack, Report report) {
         return switch (lack) {
             case DISK -> "has a full disk";
             case PEER ->

@@ -47,6 +47,10 @@ final class FrontDesk {
             coordinator.get().setCancelled(request.cancelled());
             return new Request.Done();
         });
+        rpc.serve(CoordinatorCalls.AnnounceStop.class, request -> {
+            coordinator.get().failures().notePlannedStop(request.node());
+            return new Request.Done();
+        });
         rpc.serve(CoordinatorCalls.RecordCut.class, request -> desk.recordCut(request.cut(), request.pass()));
     }
 

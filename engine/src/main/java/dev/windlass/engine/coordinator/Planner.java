@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -177,19 +176,12 @@ final class Planner {
         }
         membership.noteReplanned(before.plan(), after.plan());
         LOG.info(
-                "Epoch {}{}: {} of {} nodes work on from window {}; down: {}; lacking: [{}]; patience: {} rounds",
+                "Epoch {}{}: {} of {} nodes work on from window {}",
                 after.plan().epoch(),
                 isNew ? "" : " goes on",
                 after.plan().members().size(),
                 roster.lineup().count(),
-                after.published() + 1,
-                roster.nodes().filter(roster::isDown).boxed().toList(),
-                roster.nodes()
-                        .filter(other -> !roster.isDown(other)
-                                && !roster.health(other).lacks().isEmpty())
-                        .mapToObj(other -> other + " " + roster.health(other).lacks())
-                        .collect(Collectors.joining(", ")),
-                roster.patience().rounds());
+                after.published() + 1);
     }
 
     void noteCommitted() {

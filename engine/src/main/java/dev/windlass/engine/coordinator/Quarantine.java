@@ -21,8 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides which nodes lack {@linkplain Lack#SPEED speed}, and keeps them out until they have proved themselves.
@@ -33,7 +31,6 @@ import org.slf4j.LoggerFactory;
  * <em>untested</em> until it has passed the same trial, since a link that is too narrow may first show as silence.
  */
 final class Quarantine {
-    private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
     private static final int FIRST_PROBATION_ROUNDS = 40;
     private static final int MAX_PROBATION_ROUNDS = 1_280;
 
@@ -169,16 +166,12 @@ final class Quarantine {
     private void findSlow(SlowNode slow) {
         caseOf(slow.node()).open(slow.bottleneck());
         caseOf(slow.node()).sinceFound.restart();
-        LOG.warn("{}. It gets no work and sends its clients elsewhere until it is fast again", slow.inWords());
     }
 
     private void release(int node, Case known) {
-        if (known.bottleneck != null) {
-            LOG.info("Node {} no longer counts as slow", node);
-            // Its work may have been the cause, and would then have the nodes that take it over dropped in turn.
-            if (known.wasFastOnceIdle()) {
-                tolerance.fail();
-            }
+        // Its work may have been the cause, and would then have the nodes that take it over dropped in turn.
+        if (known.bottleneck != null && known.wasFastOnceIdle()) {
+            tolerance.fail();
         }
         known.bottleneck = null;
         known.dropped = null;

@@ -39,8 +39,9 @@ final class WallClosing implements Observer {
         if (control.plan().epoch() == 0) {
             long below =
                     Math.min(WindowCloser.firstOwedAtStart(node.settings(), clusterTime(), live(node.id())), firstHeld);
+            // Windows that ended before the cluster existed are due only now.
             return below > watermark.firstOpen()
-                    ? control.withWatermark(watermark.closedBelow(below, Commit.BY_WALL_CLOCK, clusterTime()))
+                    ? control.withWatermark(watermark.closedBelow(below, clusterTime(), clusterTime()))
                     : control;
         }
         return closer(control)

@@ -23,6 +23,7 @@ public final class NodeHealth {
     private final Map<Lack, Timeout> lacking = new EnumMap<>(Lack.class);
     private final Set<Lack> overdue = EnumSet.noneOf(Lack.class);
     private Health state = Health.UNKNOWN;
+    private boolean crashed;
 
     public NodeHealth(LongSupplier round) {
         this.round = round;
@@ -50,7 +51,19 @@ public final class NodeHealth {
         return overdue;
     }
 
+    /** Returns for how many rounds on end it has had a lack. */
+    public long lackingRounds(Lack lack) {
+        Timeout since = lacking.get(lack);
+        return since == null ? 0 : since.elapsed();
+    }
+
+    /** Tells whether its port has refused a connection since its last answer. */
+    public boolean hasCrashed() {
+        return crashed;
+    }
+
     public void noteAnswer() {
+        crashed = false;
         sinceAnswer.restart();
         sincePulse.restart();
         apply(Health.Event.ANSWERED);
@@ -62,6 +75,7 @@ public final class NodeHealth {
     }
 
     public void noteCrash() {
+        crashed = true;
         apply(Health.Event.LOST);
     }
 

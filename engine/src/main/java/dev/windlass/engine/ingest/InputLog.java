@@ -89,7 +89,7 @@ public final class InputLog implements AutoCloseable {
             backlog.releaseDownTo(next, PassSize.bytesForPartition(node));
             return true;
         });
-        LOG.info(
+        LOG.debug(
                 "The input of partition {} is restored: {} KiB of its checkpoint and {} KiB after it, in {} ms",
                 partition,
                 checkpointBytes >> 10,

@@ -97,7 +97,7 @@ final class Runs implements AutoCloseable {
                 run.load();
                 changed.raise();
             });
-            LOG.info(
+            LOG.debug(
                     "The filters of {} idempotency keys are read, from {} runs in {} ms",
                     wanting.stream().mapToLong(run -> run.name().keys()).sum(),
                     wanting.size(),

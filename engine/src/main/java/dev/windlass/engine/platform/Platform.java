@@ -9,9 +9,11 @@ import java.util.function.Supplier;
  * One node's view of the world.
  *
  * @param cluster drawn at random when the cluster was created. One that is restored from a backup has its own.
+ * @param release names the program that the node runs, for operators
  */
 public record Platform(
         UUID cluster,
+        String release,
         Scheduler scheduler,
         Network network,
         Ledgers ledgers,

@@ -38,6 +38,9 @@ public final class CoordinatorCalls {
     /** Cancelling is answered once a new plan has ended the running attempt. */
     public record SetCancelled(boolean cancelled) implements Request<Request.Done> {}
 
+    /** Says that the end of a node's process will be no failure. Answered once that is stored. */
+    public record AnnounceStop(int node) implements Request<Request.Done> {}
+
     /** Says that every partition has stored a cut. Answered once a later plan would resume from it. */
     public record RecordCut(Attachment.Cut cut, int pass) implements Request<Request.Done> {}
 }

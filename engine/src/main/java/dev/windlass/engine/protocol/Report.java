@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicas the partitions of whose state it has a copy
  * @param leaving whether its process is about to end, and wants to hand its partitions over first
  * @param trouble why a partition cannot use its journals, or nothing
+ * @param release names the program that it runs, for operators
  */
 public record Report(
         long incarnation,
@@ -42,7 +43,8 @@ public record Report(
         Usage usage,
         boolean leaving,
         Timings timings,
-        String trouble)
+        String trouble,
+        String release)
         implements Message {
 
     /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */

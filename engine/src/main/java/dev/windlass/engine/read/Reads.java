@@ -225,9 +225,7 @@ public final class Reads {
     private WindowSummary summarize(long window, Commit commit) {
         EngineSettings settings = node.settings();
         long end = settings.startOf(window + 1);
-        long dueAt = commit.watermarkAt() == Commit.BY_WALL_CLOCK
-                ? end + settings.grace().toMillis()
-                : commit.watermarkAt();
+        long dueAt = commit.dueAt(window, settings);
         return new WindowSummary(
                 window,
                 settings.startOf(window),

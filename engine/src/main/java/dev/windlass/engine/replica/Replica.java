@@ -96,7 +96,7 @@ public final class Replica {
             space.tryOnDisk(disk::deleteDraft);
         });
         moveTo(OWNED, copy);
-        LOG.info(
+        LOG.debug(
                 "Partition {} is restored: {}, and {} KiB of its journal in {} ms",
                 partition,
                 copy.equals(warm)

@@ -190,6 +190,7 @@ public final class Worker {
                 partitions.reportUsage(),
                 leaving,
                 watcher.timings(),
-                partitions.trouble());
+                partitions.trouble(),
+                node.platform().release());
     }
 }

@@ -58,6 +58,7 @@ final class Bench {
         Function<Object[], CompletableFuture<?>> peek = arguments -> completedFuture(ledgers.peek((long) arguments[0]));
         Platform platform = new Platform(
                 cluster,
+                "tested",
                 new ThreadScheduler(1),
                 null,
                 standIn(Ledgers.class, null, Map.of("peek", peek)),

@@ -6,6 +6,7 @@ import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.ClusterStatus.NodeStatus;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Failure;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.server.http.Call;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 record Control(Backend backend) {
     /** A node in the status: as it arrives from the coordinator, and as it is shown. */
     private static final int BYTES_PER_NODE = 512;
+
+    /** The whole history of failures, likewise. */
+    private static final int FAILURES_BYTES = 32 << 10;
 
     /** All series, as snapshots and as text. */
     private static final int METRICS_BYTES = 256 << 10;
@@ -53,7 +57,8 @@ record Control(Backend backend) {
             User user,
             long heapUsedBytes,
             long heapMaxBytes,
-            List<Member> nodes) {}
+            List<Member> nodes,
+            List<ShownFailure> failures) {}
 
     record Budget(
             Resource resource,
@@ -68,7 +73,32 @@ record Control(Backend backend) {
             String url,
             int partitions,
             String detail,
-            @Nullable Bottleneck slow) {}
+            @Nullable Bottleneck slow,
+            @Nullable String release) {}
+
+    record ShownFailure(
+            @Nullable Integer node,
+            Failure.Cause cause,
+            String detail,
+            long beganAt,
+            @Nullable Long endedAt,
+            int partitions,
+            @Nullable Long recoveryMs,
+            @Nullable Long worstLagMs,
+            String cost) {
+        ShownFailure(Failure failure) {
+            this(
+                    failure.node(),
+                    failure.cause(),
+                    failure.detail(),
+                    failure.beganAt(),
+                    failure.endedAt(),
+                    failure.cost().partitions(),
+                    failure.cost().recoveryMillis(),
+                    failure.cost().worstLagMillis(),
+                    failure.costInWords());
+        }
+    }
 
     void status(Call call, Reply reply) {
         call.room().take(statusBytes());
@@ -108,7 +138,8 @@ record Control(Backend backend) {
                 call.user(),
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),
-                cluster.nodes().stream().flatMap(this::member).toList()));
+                cluster.nodes().stream().flatMap(this::member).toList(),
+                cluster.failures().reversed().stream().map(ShownFailure::new).toList()));
     }
 
     void metrics(Call call, Reply reply) throws IOException {
@@ -132,7 +163,7 @@ record Control(Backend backend) {
     }
 
     private long statusBytes() {
-        return (long) backend.node().known().list().size() * BYTES_PER_NODE;
+        return FAILURES_BYTES + (long) backend.node().known().list().size() * BYTES_PER_NODE;
     }
 
     /** The coordinator's list of nodes may differ from this node's for a moment. */
@@ -140,6 +171,7 @@ record Control(Backend backend) {
         return Stream.of(backend.node().known().list().addressOf(node.id()))
                 .filter(address -> !address.equals(NodeAddress.NONE))
                 .map(address -> address.url(backend.node().tls().isPresent()).toString())
-                .map(url -> new Member(node.id(), node.state(), url, node.partitions(), node.detail(), node.slow()));
+                .map(url -> new Member(
+                        node.id(), node.state(), url, node.partitions(), node.detail(), node.slow(), node.release()));
     }
 }

@@ -11,6 +11,7 @@ import dev.windlass.server.http.Reply;
 import dev.windlass.server.links.JsonValues;
 import dev.windlass.server.text.Addresses;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,13 +24,19 @@ import tools.jackson.core.JsonToken;
 record Resizing(Backend backend) {
     record Listing(int version, boolean settled, @Nullable String waitingFor, String nodesOption, List<Listed> nodes) {}
 
-    record Listed(int id, @Nullable String address, boolean voter, String state) {
-        Listed(int id, NodeAddress address, String state) {
+    record Listed(
+            int id,
+            @Nullable String address,
+            boolean voter,
+            String state,
+            @Nullable String release) {
+        Listed(int id, NodeAddress address, String state, @Nullable String release) {
             this(
                     id,
                     address.equals(NodeAddress.NONE) ? null : address.toString(),
                     id < EngineSettings.MAX_VOTERS,
-                    state);
+                    state,
+                    release);
         }
     }
 
@@ -68,12 +75,17 @@ record Resizing(Backend backend) {
 
     private static void answer(Reply reply, Resizer.Outlook outlook) {
         NodeList list = outlook.list();
+        Map<Integer, @Nullable String> releases = new HashMap<>();
+        outlook.status().nodes().forEach(node -> releases.put(node.id(), node.release()));
         List<Listed> nodes = new ArrayList<>();
         for (NodeList.Entry entry : list.entries()) {
             nodes.add(new Listed(
-                    nodes.size(), entry.address(), entry.state().name().toLowerCase(Locale.ROOT)));
+                    nodes.size(),
+                    entry.address(),
+                    entry.state().name().toLowerCase(Locale.ROOT),
+                    releases.get(nodes.size())));
         }
-        list.step().newcomers().forEach(node -> nodes.add(new Listed(node.id(), node.address(), "expected")));
+        list.step().newcomers().forEach(node -> nodes.add(new Listed(node.id(), node.address(), "expected", null)));
         reply.json(new Listing(
                 list.version(),
                 outlook.waitingFor().isEmpty(),

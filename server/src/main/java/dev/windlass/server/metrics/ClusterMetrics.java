@@ -6,6 +6,7 @@ import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Failure;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.budget.Room;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -16,8 +17,12 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +34,9 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
     private static final long LOOK_BACK_MILLIS = 60_000;
 
     private static final int MAX_LOOK_BACK_WINDOWS = 64;
+
+    /** Many failures are over between two scrapes. */
+    private static final Duration RECENT = Duration.ofMinutes(15);
 
     @Override
     public MetricSnapshots collect() {
@@ -46,6 +54,7 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
             gauges.add("backlog_bytes", "Memory for accepted input that no loop has finished with.", (double)
                     status.backlogBytes());
             addNodes(status, gauges);
+            addFailures(status.failures(), gauges);
             addReserves(status.reserves(), gauges);
         }
         if (status.published() != null && status.firstOpenWindow() != null) {
@@ -79,6 +88,20 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
                         .flatMap(node -> Stream.ofNullable(node.slow())
                                 .map(cause -> point(
                                         1, Labels.of("node", Integer.toString(node.id()), "cause", nameOf(cause))))));
+    }
+
+    private static void addFailures(List<Failure> failures, Gauges gauges) {
+        long since = System.currentTimeMillis() - RECENT.toMillis();
+        Map<Labels, Long> counts = failures.stream()
+                .filter(failure -> failure.beganAt() >= since)
+                .collect(Collectors.groupingBy(
+                        failure -> Labels.of(
+                                "node", Objects.toString(failure.node(), "all"), "cause", nameOf(failure.cause())),
+                        Collectors.counting()));
+        gauges.add(
+                "recent_failures",
+                "Failures and planned stops that have begun in the last 15 minutes.",
+                counts.entrySet().stream().map(count -> point((double) count.getValue(), count.getKey())));
     }
 
     private static void addReserves(ClusterStatus.Reserves reserves, Gauges gauges) {

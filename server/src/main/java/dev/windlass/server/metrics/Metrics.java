@@ -1,5 +1,6 @@
 package dev.windlass.server.metrics;
 
+import dev.windlass.cluster.Release;
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.memory.MemoryAccount;
@@ -8,6 +9,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -58,6 +60,12 @@ public final class Metrics {
         // A series that starts at zero lets an alert see its first increase.
         List.of("accepted", "late", "future", "invalid", "denied").forEach(links::initLabelValues);
         List.of("ingest", "admin").forEach(log -> auditLosses.initLabelValues(log, "unwritten"));
+        Info.builder()
+                .name("windlass_release_info")
+                .help("The release that this node runs.")
+                .labelNames("release")
+                .register(registry)
+                .addLabelValues(Release.NAME);
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);

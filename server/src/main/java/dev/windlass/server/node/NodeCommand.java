@@ -9,6 +9,7 @@ import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
+import dev.windlass.cluster.Release;
 import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
@@ -48,16 +49,20 @@ import java.util.concurrent.TimeUnit;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs one node until its process is ended. A node is crash-only: stopping it is the same as killing it. */
+/** Runs one node until its process is ended. A node is crash-only: stopping it differs from killing it only in the history of failures. */
 @Command(name = "node", description = "Run one node of a cluster.", sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required options.
 public final class NodeCommand implements Callable<Integer> {
     /** Lets a node that is leaving answer the call that told it so. */
     private static final Duration FAREWELL = Duration.ofMillis(500);
+
+    /** Covers an election, and must not hold up a stop of all nodes for long. */
+    private static final Duration LONGEST_ANNOUNCEMENT = Duration.ofSeconds(2);
 
     /** Covers loading the partitions elsewhere, and waiting for a moment between two windows. */
     private static final Duration LONGEST_HANDOVER = Duration.ofMinutes(1);
@@ -155,6 +160,8 @@ public final class NodeCommand implements Callable<Integer> {
                 Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
                 System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
             }
+            LoggerFactory.getLogger(NodeCommand.class)
+                    .info("Node {} of {} is starting, with Windlass {}", id, nodes.size(), Release.NAME);
             start(config, settings, budget, pageBytes, security);
             NodeCache.makeLater(budget);
             new CountDownLatch(1).await();
@@ -196,8 +203,10 @@ public final class NodeCommand implements Callable<Integer> {
         Node node = Node.start(id, engineSettings, tuning, plan, platform);
         engine = node;
         backend.attach(node.backups());
-        backend.attach(Resizer.start(config, cluster.nodeRegister(), node::status));
+        backend.attach(Resizer.start(config, cluster.nodeRegister(), node));
         backend.attach(node);
+        // From here on only a signal runs this. A node that fails ends its process at once.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> node.announceStop(id, LONGEST_ANNOUNCEMENT)));
     }
 
     /** Returns this node's settings, if they suit its cluster. Their defaults follow the size that it was created with. */
@@ -215,12 +224,15 @@ public final class NodeCommand implements Callable<Integer> {
                 .thenAcceptAsync(
                         departure -> {
                             String message = "Node " + id + " stops, because " + departure.reason();
-                            LoggerFactory.getLogger(NodeCommand.class).warn(message);
+                            boolean restarts = departure.exitStatus() == Departure.START_AGAIN;
+                            LoggerFactory.getLogger(NodeCommand.class)
+                                    .atLevel(restarts ? Level.INFO : Level.WARN)
+                                    .log(message);
                             if (log != null) {
                                 console.println("windlass: " + message);
                             }
                             Node running = engine;
-                            if (running != null && departure.exitStatus() == Departure.START_AGAIN) {
+                            if (running != null && restarts) {
                                 running.handOver(LONGEST_HANDOVER);
                             }
                             Runtime.getRuntime().halt(departure.exitStatus());
@@ -250,8 +262,7 @@ public final class NodeCommand implements Callable<Integer> {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw new CommandFailure("Cannot listen on " + address + ": " + cause.getMessage(), e);
         }
-        LoggerFactory.getLogger(NodeCommand.class)
-                .info("Node {} of {} is starting, with HTTP on {}", id, nodes.size(), address);
+        LoggerFactory.getLogger(NodeCommand.class).info("It serves HTTP on {}", address);
     }
 
     private void requireSafeAddress(NodeConfig config) {

@@ -3,6 +3,7 @@ package dev.windlass.server.remote;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.client.NodeListing;
+import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.server.CommandFailure;
@@ -10,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,6 +22,7 @@ import picocli.CommandLine.Parameters;
         description = "List, add, retire, replace or restart the nodes of a running cluster.",
         subcommands = {
             NodesCommands.ListAll.class,
+            NodesCommands.Failures.class,
             NodesCommands.Add.class,
             NodesCommands.Retire.class,
             NodesCommands.Replace.class,
@@ -84,8 +87,9 @@ public final class NodesCommands {
             }
             NodeListing last = noWait ? announced : awaitSettled(client);
             boolean done = expected.stream()
-                            .allMatch(node -> last.nodes()
-                                    .contains(new NodeListing.Node(node.id(), node.address(), node.voter(), "member")))
+                            .allMatch(node -> last.inState("member").stream()
+                                    .anyMatch(member -> member.id() == node.id()
+                                            && Objects.equals(member.address(), node.address())))
                     && last.inState("retired").stream()
                             .map(NodeListing.Node::id)
                             .toList()
@@ -97,11 +101,26 @@ public final class NodesCommands {
         }
     }
 
-    @Command(name = "list", description = "Print each node's id, address and state, and what a step waits for.")
+    @Command(
+            name = "list",
+            description = "Print each node's id, address, state and release, and what a step waits for.")
     static final class ListAll extends RemoteCommand {
         @Override
         int run(WindlassClient client) {
             return print(client.nodes().list());
+        }
+    }
+
+    @Command(name = "failures", description = "Print the latest failures and planned stops, newest first.")
+    static final class Failures extends RemoteCommand {
+        @Override
+        int run(WindlassClient client) {
+            Status status = client.status();
+            if (status.firstOpenWindow() == null) {
+                throw new CommandFailure("The failures cannot be read now. " + status.blockedBy());
+            }
+            status.failures().stream().map(StatusCommand::describe).forEach(System.out::println);
+            return 0;
         }
     }
 
@@ -185,8 +204,11 @@ public final class NodesCommands {
     private static int print(NodeListing listing) {
         for (NodeListing.Node node : listing.nodes()) {
             System.out.printf(
-                    "%-5d %-24s %s%s%n",
-                    node.id(), requireNonNullElse(node.address(), "-"), node.state(), node.voter() ? ", voter" : "");
+                    "%-5d %-24s %-15s %s%n",
+                    node.id(),
+                    requireNonNullElse(node.address(), "-"),
+                    node.state() + (node.voter() ? ", voter" : ""),
+                    requireNonNullElse(node.release(), "-"));
         }
         System.out.println(listing.settled() ? "Fully replicated" : "Waiting for " + listing.waitingFor());
         return 0;

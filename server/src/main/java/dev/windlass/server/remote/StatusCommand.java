@@ -4,13 +4,19 @@ import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.server.text.Durations;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 
 /** Prints how a cluster is doing. */
 @Command(name = "status", description = "Print how a cluster is doing. Exits with 1 unless it is accepting links.")
 public final class StatusCommand extends RemoteCommand {
+    private static final int LATEST_FAILURES = 5;
+
     @Override
     int run(WindlassClient client) {
         Status status = client.status();
@@ -23,10 +29,24 @@ public final class StatusCommand extends RemoteCommand {
         for (Status.Node node : status.nodes()) {
             print(
                     "node " + node.id(),
-                    String.join(
-                            "  ", node.state(), Objects.toString(node.url(), ""), Objects.toString(node.detail(), "")));
+                    Stream.of(node.state(), node.url(), node.release(), node.detail())
+                            .filter(Objects::nonNull)
+                            .collect(Collectors.joining("  ")));
         }
+        Stream.concat(
+                        status.failures().stream().limit(LATEST_FAILURES),
+                        status.failures().stream().skip(LATEST_FAILURES).filter(failure -> failure.endedAt() == null))
+                .forEach(failure -> print(failure.endedAt() == null ? "ongoing" : "past", describe(failure)));
         return status.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    /** Says when a failure began, what happened, what it cost and how long it lasted. */
+    static String describe(Status.Failure failure) {
+        String end = failure.endedAt() == null
+                ? "It is not over."
+                : "It was over after %d s.".formatted(Math.ceilDiv(failure.endedAt() - failure.beganAt(), 1_000));
+        Instant began = Instant.ofEpochMilli(failure.beganAt()).truncatedTo(ChronoUnit.SECONDS);
+        return began + "  " + (failure.detail() + " " + failure.cost()).strip() + " " + end;
     }
 
     private static void print(String name, String value) {

@@ -48,6 +48,11 @@ class TroubledConsoleIT {
     private static void countsTheNodesThatRun(Browser browser, RunningCluster cluster) throws IOException {
         cluster.process(2).destroyForcibly();
         browser.await(".figures dd", "2 of 3");
+        browser.await("#failures td", "Node 2 has crashed");
+        browser.await("#failures td", "Not over");
+        browser.await(
+                "#nodes td",
+                cluster.get(0, "/v1/status").json().at("/nodes/0/release").asString());
         browser.await("#notice", "Waiting for nodes [2]");
         assertThat(browser.texts("main").getFirst()).doesNotContain("bookie", "ledger");
         browser.screenshot("node-down");

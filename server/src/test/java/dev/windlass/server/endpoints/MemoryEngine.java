@@ -155,7 +155,8 @@ final class MemoryEngine implements Engine {
                 "the watermark",
                 ClusterStatus.Reserves.UNKNOWN,
                 List.of(self),
-                "");
+                "",
+                List.of());
     }
 
     private Logged log(Submission submission) {

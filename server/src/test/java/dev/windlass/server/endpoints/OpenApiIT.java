@@ -51,7 +51,10 @@ class OpenApiIT {
 
     @BeforeAll
     static void start(@TempDir Path directory, @TempDir Path otherDirectory) throws IOException {
-        cluster = RunningCluster.create(directory, 1, "--secure", "--clock", "manual");
+        // A restart gives the status a failure to show.
+        RunningCluster stopped = RunningCluster.create(directory, 1, "--secure", "--clock", "manual");
+        stopped.close();
+        cluster = stopped.resume();
         otherJob = RunningCluster.create(otherDirectory, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1");
         document = cluster.get(0, "/openapi.json").json();
         forbidOtherFields(document);

@@ -51,6 +51,7 @@ public final class Site {
     public Platform platformFor(NodeProcess process, SimScratch scratch, long pageCapacityBytes, MemoryAccount memory) {
         return new Platform(
                 new UUID(0, world.seed()),
+                "simulated",
                 new SimScheduler(meter, process),
                 new SimNetwork(this, process),
                 new SimLedgers(this, process),

@@ -42,6 +42,13 @@ public final class RunLog {
         return lastOf(lines, count);
     }
 
+    public List<String> linesWith(String part) {
+        return lines.stream()
+                .map(Line::toString)
+                .filter(line -> line.contains(part))
+                .toList();
+    }
+
     private static String lastOf(Collection<Line> lines, int count) {
         return lines.stream()
                 .skip(Math.max(0, lines.size() - count))

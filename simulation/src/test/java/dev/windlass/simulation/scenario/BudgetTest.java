@@ -6,6 +6,7 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.Failure;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.platform.Lineup;
@@ -80,6 +81,30 @@ class BudgetTest {
                 s.world.sleep(50);
             }
             assertThat(status().published()).isEqualTo(published + 4);
+        });
+    }
+
+    @Test
+    void aShortageIsOneFailureThroughAChangeOfCoordinator() {
+        s.run(() -> {
+            fillMemory();
+            s.world.sleep(SETTLE_MILLIS);
+            int coordinator = status().coordinator();
+            s.cluster.process(coordinator).pause();
+            s.world.sleep(3_000);
+            s.cluster.process(coordinator).resume();
+            s.world.sleep(70_000);
+            assertThat(s.world.runLog().linesWith("WARN The cluster is short of"))
+                    .hasSize(1);
+
+            restartWithPages(s.cluster.nodes(), PLENTY);
+            assertWritesGoOn();
+            s.world.sleep(2 * SETTLE_MILLIS);
+            assertThat(status().failures())
+                    .filteredOn(failure -> failure.cause().isShortage())
+                    .singleElement()
+                    .matches(Failure::isOver);
+            assertThat(s.world.runLog().linesWith("has room for writes again")).hasSize(1);
         });
     }
 

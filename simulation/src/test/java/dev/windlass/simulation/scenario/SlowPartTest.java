@@ -212,7 +212,7 @@ class SlowPartTest {
         assertThat(status.coordinator()).isNotNull().isNotEqualTo(victim);
         assertThat(status.nodes().get(victim))
                 .isEqualTo(new ClusterStatus.NodeStatus(
-                        victim, ClusterStatus.NodeState.EXCLUDED, 0, bottleneck.inWords(), bottleneck));
+                        victim, ClusterStatus.NodeState.EXCLUDED, 0, bottleneck.inWords(), bottleneck, "simulated"));
         return status;
     }
 
@@ -310,12 +310,7 @@ class SlowPartTest {
     }
 
     private List<String> logLines(String part) {
-        return s.world
-                .runLog()
-                .lastLines(Integer.MAX_VALUE)
-                .lines()
-                .filter(line -> line.contains(part))
-                .toList();
+        return s.world.runLog().linesWith(part);
     }
 
     private Machine machine(int node) {

@@ -1,0 +1,230 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Failure;
+import dev.windlass.engine.Failure.Cause;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.health.Health;
+import dev.windlass.engine.health.Lack;
+import dev.windlass.engine.health.NodeHealth;
+import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.SlowNode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Tells the {@link FailureLog} when a failure begins, what it costs and when it ends. It only looks on, and decides nothing. */
+final class FailureWatch {
+    private static final long REVIEW_MILLIS = 100;
+
+    /** A new coordinator takes some seconds to find a shortage again. */
+    private static final long SHORTAGE_OVER_MILLIS = 10_000;
+
+    private final NodeContext node;
+    private final Roster roster;
+    private final Herald herald;
+    private final Supplier<Diagnosis> diagnosis;
+    private final FailureLog log;
+    private final long predecessorAliveAt;
+    private final Map<Plan.Member, Long> heardAt = new HashMap<>();
+    private final Timeout withoutShortage;
+
+    /** {@code claimed} is the control record with which the term has begun. */
+    FailureWatch(NodeContext node, Roster roster, Herald herald, Control claimed, Supplier<Diagnosis> diagnosis) {
+        this.node = node;
+        this.roster = roster;
+        this.herald = herald;
+        this.diagnosis = diagnosis;
+        this.log = new FailureLog(node.fibers(), node.platform().metadata(), claimed.term());
+        this.predecessorAliveAt = claimed.aliveAt();
+        this.withoutShortage = new Timeout(node.fibers()::now);
+    }
+
+    FailureLog log() {
+        return log;
+    }
+
+    /** Runs until it is cancelled. It goes on while the coordinator cannot write, which is when the log matters most. */
+    void keepWatching() {
+        while (true) {
+            node.fibers().sleep(REVIEW_MILLIS);
+            Diagnosis now = diagnosis.get();
+            notice(now);
+            List<Commit> recent = now.control().history().recent();
+            log.all().forEach(failure -> noteLags(failure, recent));
+            log.ongoing().forEach(failure -> follow(failure, now));
+        }
+    }
+
+    /** Comes before a plan is replaced, while it still shows who has failed. */
+    void noteReplanning() {
+        Diagnosis now = diagnosis.get();
+        Plan plan = now.control().plan();
+        if (plan.epoch() > 0 && plan.members().stream().noneMatch(roster::isLive)) {
+            Failure.Cost cost = Failure.Cost.of(plan.owners().length);
+            String detail = "All nodes have been down, and are starting again.";
+            log.begin(new Failure(null, 0, Cause.ALL_DOWN, detail, predecessorAliveAt, null, cost));
+        }
+        notice(now);
+    }
+
+    /** Notes that a node's process is about to end on purpose, and waits until a successor would know that too. */
+    void notePlannedStop(int leaver) {
+        Plan plan = diagnosis.get().control().plan();
+        plan.members().stream()
+                .filter(member -> member.node() == leaver && roster.isLive(member))
+                .forEach(member -> begin(member, plan, Cause.PLANNED_STOP, "is being stopped as planned", time()));
+        if (!log.awaitStored(Router.RESEND_MILLIS / 2)) {
+            throw EngineException.unavailable("The stop is not recorded yet");
+        }
+    }
+
+    private void notice(Diagnosis now) {
+        Plan plan = now.control().plan();
+        // Until one member is heard, all may have been down, which is one failure and not one for each.
+        if (plan.members().stream().anyMatch(roster::isLive)) {
+            plan.members().stream()
+                    .filter(member -> roster.lineup().contains(member.node()))
+                    .forEach(member -> judge(member, now));
+        }
+        // A coordinator that is slow itself makes way before it could store that, so its successor notes it.
+        now.quarantine().slowNodes().stream()
+                .filter(slow -> slow.node() != node.id())
+                .forEach(slow -> noteSlow(slow, plan));
+
+        Room shortage = now.reserves().shortage();
+        withoutShortage.runWhile(shortage == null);
+        if (shortage != null) {
+            Cause cause = shortage.resource() == Resource.MEMORY ? Cause.SHORT_OF_MEMORY : Cause.SHORT_OF_DISK;
+            log.begin(
+                    new Failure(shortage.node(), 0, cause, shortage.refusal() + ".", time(), null, Failure.Cost.of(0)));
+        }
+    }
+
+    private void noteSlow(SlowNode slow, Plan plan) {
+        // It has looked slow for at least as long as that is tolerated, if only to an earlier coordinator.
+        long since = Math.min(
+                lackingSince(slow.node(), Lack.SPEED), time() - Lack.SPEED.firstRounds() * herald.roundMillis());
+        roster.live(slow.node())
+                .map(report -> new Plan.Member(slow.node(), report.incarnation()))
+                .ifPresent(process ->
+                        begin(process, plan, Cause.SLOW, slow.bottleneck().inWords(), since));
+    }
+
+    private void judge(Plan.Member member, Diagnosis now) {
+        Plan plan = now.control().plan();
+        NodeHealth health = roster.health(member.node());
+        if (roster.isLive(member)) {
+            heardAt.put(member, roster.heardAt(member.node()));
+            if (health.state() == Health.UNFIT) {
+                Report report = roster.live(member.node()).orElseThrow();
+                health.overdue().stream()
+                        .filter(lack -> lack != Lack.SPEED)
+                        .forEach(lack -> begin(
+                                member,
+                                plan,
+                                causeOf(lack),
+                                now.inWords(lack, report),
+                                lackingSince(member.node(), lack)));
+            }
+        } else if (health.hasCrashed() || health.state().answers()) {
+            begin(member, plan, Cause.CRASH, "has crashed", lastHeard(member));
+        } else if (health.state() == Health.DOWN && roster.hearsMajorityOfVoters()) {
+            // Without a majority, it is more likely this node that is cut off.
+            begin(member, plan, Cause.SILENCE, "has fallen silent", lastHeard(member));
+        }
+    }
+
+    private void begin(Plan.Member process, Plan plan, Cause cause, String predicate, long beganAt) {
+        int partitions = (int) Arrays.stream(plan.owners())
+                .filter(owner -> owner == process.node())
+                .count();
+        String detail = "Node " + process.node() + " " + predicate + ".";
+        log.begin(new Failure(
+                process.node(), process.incarnation(), cause, detail, beganAt, null, Failure.Cost.of(partitions)));
+    }
+
+    private void follow(Failure before, Diagnosis now) {
+        Failure failure =
+                before.isRecovering() && hasRecovered(before, now.control().plan())
+                        ? before.recoveredAt(time())
+                        : before;
+        log.replace(before, failure);
+        if (failure.cause().isShortage()) {
+            if (withoutShortage.hasReached(SHORTAGE_OVER_MILLIS)) {
+                log.end(failure, time() - withoutShortage.elapsed(), "The cluster has room for writes again");
+            }
+        } else if (failure.node() == null) {
+            if (!failure.isRecovering()) {
+                log.end(failure, time(), "The cluster is back");
+            }
+        } else if (!roster.lineup().contains(failure.node())) {
+            log.end(failure, time(), "Node " + failure.node() + " has been retired");
+        } else if (isBack(failure, failure.node(), now)) {
+            log.end(failure, time(), "Node " + failure.node() + " is up again");
+        }
+    }
+
+    private boolean isBack(Failure failure, int other, Diagnosis now) {
+        boolean hasYetToStop =
+                failure.cause() == Cause.PLANNED_STOP && roster.isLive(new Plan.Member(other, failure.incarnation()));
+        return !hasYetToStop && roster.health(other).state().keepsWork() && now.stateOf(other) == NodeState.UP;
+    }
+
+    /** Windows count that were published before a failure was noticed, and that were due before its end and published after it. */
+    private void noteLags(Failure failure, List<Commit> recent) {
+        recent.stream()
+                .filter(commit -> failure.overlaps(dueAt(commit), commit.publishedAt()))
+                .mapToLong(commit -> commit.publishedAt() - dueAt(commit))
+                .max()
+                .ifPresent(worst -> log.replace(failure, failure.withLag(worst)));
+    }
+
+    private long dueAt(Commit commit) {
+        return commit.dueAt(commit.first(), node.settings());
+    }
+
+    private boolean hasRecovered(Failure failure, Plan plan) {
+        return isRunning(plan)
+                && (failure.node() == null
+                        || !plan.hasPartitionsOn(new Plan.Member(failure.node(), failure.incarnation())));
+    }
+
+    private boolean isRunning(Plan plan) {
+        return roster.all(
+                plan, report -> report.input().accepting() && report.loop().ready());
+    }
+
+    private long lastHeard(Plan.Member member) {
+        return Optional.ofNullable(heardAt.get(member))
+                .map(moment -> time() - (node.fibers().now() - moment))
+                .orElse(predecessorAliveAt);
+    }
+
+    private long lackingSince(int other, Lack lack) {
+        return time() - roster.health(other).lackingRounds(lack) * herald.roundMillis();
+    }
+
+    private static Cause causeOf(Lack lack) {
+        return switch (lack) {
+            case DISK -> Cause.FULL_DISK;
+            case PEER -> Cause.BROKEN_LINK;
+            case STORAGE -> Cause.UNUSABLE_JOURNALS;
+            case SPEED -> Cause.SLOW;
+        };
+    }
+
+    private long time() {
+        return herald.clusterTime();
+    }
+}
