@@ -40,7 +40,19 @@ public final class KeyedRows implements RowView {
 
     /** Returns the slot of a number, after adding a row of zeros for it if it had none. */
     public int insert(long key) {
-        return insert(key, NO_BYTES, 0, 0);
+        if (rows.hasBytes()) {
+            return insert(key, NO_BYTES, 0, 0);
+        }
+        int mask = buckets.length - 1;
+        int hash = hash(key);
+        int bucket = hash & mask;
+        for (int entry = buckets[bucket]; entry != 0; entry = buckets[bucket]) {
+            if (((entry ^ hash) & ~mask) == 0 && rows.get(slotIn(entry), 0) == key) {
+                return slotIn(entry);
+            }
+            bucket = (bucket + 1) & mask;
+        }
+        return enter(rows.add(key), hash, bucket);
     }
 
     /** Returns the slot of a key, after adding a row of zeros for it if it had none. */
@@ -51,7 +63,12 @@ public final class KeyedRows implements RowView {
         }
         int slot = rows.add(key);
         rows.appendBytes(bytes, offset, length);
-        buckets[bucket] = entry(hash(key), slot, buckets.length);
+        return enter(slot, hash(key), bucket);
+    }
+
+    /** Puts the newest row into an empty bucket, and returns its slot. */
+    private int enter(int slot, int hash, int bucket) {
+        buckets[bucket] = entry(hash, slot, buckets.length);
         if (rows.size() > capacity(buckets.length)) {
             reindex(rows.size());
         }

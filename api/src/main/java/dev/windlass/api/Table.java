@@ -20,6 +20,12 @@ public interface Table extends TableView {
     /** Sets any field but field 0, which is the key. */
     void set(int slot, int field, long value);
 
+    /** Sets a field and the next, which is faster than one call for each. */
+    void setPair(int slot, int field, long value, long nextValue);
+
+    /** Loads the rows of {@code slots[from]} up to {@code slots[to]} into the processor's cache, all at once. That is far faster than missing each. */
+    void prefetch(int[] slots, int from, int to);
+
     /** Returns how many rows there were when this window began, or this pass over it. Slots from there on are new. */
     int carriedSize();
 }

@@ -1,17 +1,37 @@
 package dev.windlass.api;
 
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Declares a {@link Table}, whose rows have {@code width} fields, the key's among them.
  *
  * @param mayStartEmpty whether a job may gain the table after it has stored data, as it may an {@linkplain ArchiveSpec archive}
+ * @param packing how its rows are kept in less memory, given the number of partitions
  */
-public record TableSpec(String name, int width, boolean mayStartEmpty) implements Declaration {
+public record TableSpec(
+        String name,
+        int width,
+        boolean mayStartEmpty,
+        @Nullable IntFunction<RowPacking> packing) implements Declaration {
+    private static final int PACKED_WIDTH = 3;
+
+    public TableSpec {
+        if (packing != null && width != PACKED_WIDTH) {
+            throw new IllegalArgumentException("The table '" + name + "' needs a key and two values to be packed");
+        }
+    }
+
     public TableSpec(String name, int width) {
-        this(name, width, false);
+        this(name, width, false, null);
     }
 
     /** Returns the declaration of a table that earlier versions of the job did not have. */
     public TableSpec startingEmpty() {
-        return new TableSpec(name, width, true);
+        return new TableSpec(name, width, true, packing);
+    }
+
+    public TableSpec packedBy(IntFunction<RowPacking> packing) {
+        return new TableSpec(name, width, mayStartEmpty, packing);
     }
 }

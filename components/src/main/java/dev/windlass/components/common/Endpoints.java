@@ -31,10 +31,6 @@ public final class Endpoints {
         return number;
     }
 
-    public void reserve(int moreEndpoints) {
-        questions.reserve(moreEndpoints);
-    }
-
     public int size() {
         return questions.size();
     }

@@ -2,39 +2,28 @@ package dev.windlass.components.contraction;
 
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.CountingSort;
 import dev.windlass.components.contraction.store.ForestWriter;
-import dev.windlass.components.contraction.store.Joins;
-import dev.windlass.components.contraction.store.MainParts;
-import dev.windlass.components.link.AccountId;
+import dev.windlass.components.contraction.store.Group;
+import dev.windlass.components.contraction.store.Handle;
 
 /**
  * Writes a window's result. Each partition attaches its hooked roots to their survivors, and tells each survivor about
- * its whole <em>group</em> here in one message. So a giant's root hears from each partition once, however much it grows.
+ * its whole {@link Group} here in one message. So a giant's root hears from each partition once, however much it grows.
  */
 final class Attachment {
-    private static final int LABEL = 1;
-    private static final int SIZE = 2;
-
-    /** Where the group's hooks start in the {@link Joins}. */
-    private static final int FIRST_HOOK = 3;
-
-    /** The first field of the group's {@linkplain MainParts main part}. */
-    private static final int MAIN_PART = 4;
-
-    /** A survivor's address and the fields above, with the bytes of the label. */
-    static final Channel GROUPS =
-            Channel.byAddress("groups", MAIN_PART + MainParts.WIDTH).asTrailing();
+    static final Channel GROUPS = Channel.byAddress("groups", Group.WIDTH).asTrailing();
 
     private final LoopContext context;
     private final Horizon horizon;
     private final Rows received;
-    private final MainParts.Main main = new MainParts.Main();
 
     Attachment(LoopContext context, Horizon horizon) {
         this.horizon = horizon;
@@ -42,17 +31,25 @@ final class Attachment {
         received = context.rows("groups", GROUPS.width());
     }
 
-    /** Attaches all hooks, each of which must point to its survivor. */
-    void attach(Superstep step, Hooks hooks) {
-        Grouping bySurvivor = new Grouping(hooks.unattached(), hooks::top);
+    /** Attaches all hooked roots, each of which must point to its survivor. */
+    void attach(Superstep step, Hooks hooks, PointerJumping jumping) {
+        int[] survivors = hooks.topsOfUnattached();
+        int[] order = CountingSort.order(survivors, jumping.targets());
+        int[] slots = hooks.slotsOfUnattached(order);
         ForestWriter forest = new ForestWriter(step, context, horizon.next(step));
-        forest.reserveHooks(hooks.unattached());
-        long[] sizes = forest.sizes(hooks.unattached(), hooks::slot);
-        Outbox survivors = step.outbox(GROUPS);
-        Rows labels = new Rows(GROUPS.width());
-        for (int group = 0; group < bySurvivor.groups(); group++) {
-            labels.truncate(0);
-            survivors.sendCopy(labels, attachGroup(bySurvivor, group, hooks, sizes, forest, labels));
+        forest.reserveHooks(order.length);
+        Outbox outbox = step.outbox(GROUPS);
+        Group group = new Group();
+        for (int index = 0; index < order.length; index++) {
+            int survivor = survivors[order[index]];
+            forest.prefetch(slots, index);
+            if (group.isEmpty()) {
+                forest.beginGroup(Handle.address(jumping.handle(survivor)), group);
+            }
+            forest.attach(hooks.edges(), hooks.edgeOfUnattached(order[index]), group);
+            if (index + 1 == order.length || survivors[order[index + 1]] != survivor) {
+                group.sendAndClear(outbox);
+            }
         }
         forest.flush();
         hooks.noteAttached();
@@ -65,61 +62,37 @@ final class Attachment {
     /** Adds the groups to this partition's survivors, and stores the hooks that replace those of earlier passes. */
     void finish(Finish finish, Hooks hooks) {
         collect(finish);
-        Grouping bySurvivor = new Grouping(received.size(), row -> received.get(row, 0));
         ForestWriter forest = new ForestWriter(finish, context, horizon.next(finish));
-        long[] sizes = forest.sizes(bySurvivor.groups(), survivor -> Keys.addressIndex(bySurvivor.key(survivor)));
-        Rows ownLabel = new Rows(1);
-        for (int survivor = 0; survivor < sizes.length; survivor++) {
-            ownLabel.truncate(0);
-            grow(bySurvivor, survivor, sizes[survivor], forest, ownLabel);
-        }
+        grow(inOrderOfSurvivors(), forest);
         forest.listNewAccounts();
         hooks.storeReplacements(forest);
         forest.flush();
     }
 
-    /** Adds each root's label to {@code labels}, and returns the smallest one's row, which becomes the group's message. */
-    private int attachGroup(
-            Grouping bySurvivor, int group, Hooks hooks, long[] sizes, ForestWriter forest, Rows labels) {
-        long survivor = bySurvivor.key(group);
-        long firstHook = forest.nextHook();
-        long size = 0;
-        main.clear();
-        int smallest = 0;
-        for (int hook = bySurvivor.first(group); hook != Grouping.END; hook = bySurvivor.next(hook)) {
-            int slot = hooks.slot(hook);
-            size += sizes[hook];
-            forest.considerMainPart(slot, sizes[hook], main);
-            int label = forest.addLabel(slot, labels);
-            if (label > 0 && AccountId.compare(labels, label, 0, labels, smallest, 0) < 0) {
-                smallest = label;
-            }
-            hooks.attach(hook, survivor, forest);
+    private int[] inOrderOfSurvivors() {
+        KeyedRows survivors = new KeyedRows(1);
+        survivors.reserve(received.size());
+        int[] numbers = new int[received.size()];
+        for (int row = 0; row < numbers.length; row++) {
+            numbers[row] = survivors.insert(received.get(row, 0));
         }
-        labels.set(smallest, LABEL, labels.get(smallest, 0));
-        labels.set(smallest, 0, survivor);
-        labels.set(smallest, SIZE, size);
-        labels.set(smallest, FIRST_HOOK, firstHook);
-        main.writeTo(labels, smallest, MAIN_PART);
-        return smallest;
+        return CountingSort.order(numbers, survivors.size());
     }
 
-    private void grow(Grouping bySurvivor, int survivor, long size, ForestWriter forest, Rows ownLabel) {
-        int slot = Keys.addressIndex(bySurvivor.key(survivor));
-        main.clear();
-        forest.considerMainPart(slot, size, main);
-        int smallest = bySurvivor.first(survivor);
-        forest.beginGrowth(slot);
-        for (int row = smallest; row != Grouping.END; row = bySurvivor.next(row)) {
-            forest.addGroup(slot, received.get(row, FIRST_HOOK), received.get(row, SIZE));
-            main.consider(received, row, MAIN_PART);
-            if (AccountId.compare(received, row, LABEL, received, smallest, LABEL) < 0) {
-                smallest = row;
+    private void grow(int[] rows, ForestWriter forest) {
+        int[] slots = new int[rows.length];
+        for (int index = 0; index < rows.length; index++) {
+            slots[index] = Keys.addressIndex(received.get(rows[index], 0));
+        }
+        for (int index = 0; index < rows.length; index++) {
+            forest.prefetch(slots, index);
+            if (index == 0 || slots[index - 1] != slots[index]) {
+                forest.beginGrowth(slots[index]);
+            }
+            forest.addGroup(received, rows[index]);
+            if (index + 1 == rows.length || slots[index + 1] != slots[index]) {
+                forest.endGrowth();
             }
         }
-        if (AccountId.compare(received, smallest, LABEL, ownLabel, forest.addLabel(slot, ownLabel), 0) < 0) {
-            forest.setLabel(slot, received, smallest, LABEL);
-        }
-        forest.list(slot, main);
     }
 }

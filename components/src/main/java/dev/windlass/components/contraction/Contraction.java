@@ -19,28 +19,24 @@ import dev.windlass.components.read.RingReader;
  * and not the graph or the size of what it merges. State grows with accounts, and not with links.
  */
 public final class Contraction implements Job {
-    /** About one partition's share of a full-size window, so the solver is never much busier than the others. */
-    private static final int REMAINDER_EDGES = 16_384;
-
-    private final int remainderEdges;
-    private final EdgeRouter router;
+    private final Strategy strategy;
 
     public Contraction() {
-        this(REMAINDER_EDGES);
+        this(Strategy.DEFAULT);
     }
 
-    Contraction(int remainderEdges) {
-        this(remainderEdges, EdgeRouter.THROUGH_TREE);
+    private Contraction(Strategy strategy) {
+        this.strategy = strategy;
     }
 
-    private Contraction(int remainderEdges, EdgeRouter router) {
-        this.remainderEdges = remainderEdges;
-        this.router = router;
+    /** Returns the job with another bound on the edges that one partition finishes. With a low one, small tests run as large passes do. */
+    public static Contraction withRemainder(int edges) {
+        return new Contraction(new Strategy(edges, true));
     }
 
     /** Returns the job without its remedy for hubs, to show what that is worth. */
     public static Contraction withoutHubRemedy() {
-        return new Contraction(REMAINDER_EDGES, EdgeRouter.ONE_BY_ONE);
+        return new Contraction(new Strategy(Strategy.DEFAULT.remainderEdges(), false));
     }
 
     public static RingReader reader(PublishedWindow window) {
@@ -52,13 +48,11 @@ public final class Contraction implements Job {
         flow.declare(Forest.ACCOUNTS, Forest.ARRIVALS, SizeIndex.SIZES, SizeIndex.ENTRIES);
         flow.declare(Joins.ARCHIVE, MergeLog.GROUPS, MergeLog.FORMER_RINGS, MainParts.TAKEOVERS);
         flow.declare(OldHooks.ARCHIVE, Corrections.LINKS);
-        flow.declare(Intake.QUESTIONS, Intake.ANSWERS, Hooks.PROPOSALS);
+        flow.declare(Intake.LINKS, HalfLinks.CHANNEL, WaitingLinks.QUESTIONS, WaitingLinks.ANSWERS, Hooks.PROPOSALS);
         flow.declare(PointerJumping.QUESTIONS, PointerJumping.ANSWERS, Attachment.GROUPS);
         flow.declare(Remainder.TRACES, Solver.EDGES, Solver.HOOKS, Solver.REPORTS, Solver.SOLUTIONS);
         flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED, Horizon.LATEST_TIME);
         ForestReader.declareQueries(flow);
-        flow.source(Link.FORMAT)
-                .window()
-                .iterateIncrementally(context -> new ContractionLoop(context, remainderEdges, router));
+        flow.source(Link.FORMAT).window().iterateIncrementally(context -> new ContractionLoop(context, strategy));
     }
 }

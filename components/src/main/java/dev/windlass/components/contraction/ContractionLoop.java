@@ -28,7 +28,7 @@ import dev.windlass.components.contraction.store.SizeIndex;
  * joined, and a later pass of their window may replace them.
  */
 final class ContractionLoop implements Loop {
-    /** Edges that are proposed: not yet dropped, used for a hook or handed to the solver. It never rises. */
+    /** Links and edges that are not yet dropped, used for a hook or handed to the solver. It never rises. */
     static final Aggregate OPEN_EDGES = Aggregate.sum("open-edges");
 
     /** Partitions whose messages may yet lead to a hook or to a question. */
@@ -37,28 +37,30 @@ final class ContractionLoop implements Loop {
     private static final int ANSWERING = 1;
     private static final int FIRST_WITH_EDGES = 2;
 
-    private final int remainderEdges;
+    private final int partition;
+    private final Strategy strategy;
 
     /** Has a row from the entry on. A loop that an earlier release saved has none, and its messages mean other things. */
     private final Rows entered;
 
+    private final WaitingLinks waiting;
     private final Intake intake;
     private final Horizon horizon;
-    private final EdgeRouter router;
     private final PointerJumping jumping;
     private final Hooks hooks;
     private final Remainder remainder;
     private final Solver solver;
     private final Attachment attachment;
 
-    ContractionLoop(LoopContext context, int remainderEdges, EdgeRouter router) {
+    ContractionLoop(LoopContext context, Strategy strategy) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
-        this.remainderEdges = remainderEdges;
+        this.strategy = strategy;
+        partition = context.partition();
         entered = context.rows("entered-v4", 1);
-        intake = new Intake(context);
-        this.router = router;
+        waiting = new WaitingLinks(context);
+        intake = new Intake(context, strategy, waiting);
         horizon = new Horizon(context);
         jumping = new PointerJumping(context);
         hooks = new Hooks(context, jumping);
@@ -68,15 +70,9 @@ final class ContractionLoop implements Loop {
     }
 
     @Override
-    public void prepare(Rows batch) {
-        intake.prepare(batch);
-    }
-
-    @Override
     public void entry(Superstep step) {
         entered.add();
-        intake.ask(step);
-        step.contribute(OPEN_EDGES, intake.waiting());
+        step.contribute(OPEN_EDGES, intake.enter(step));
     }
 
     @Override
@@ -88,9 +84,10 @@ final class ContractionLoop implements Loop {
         if (step.number() == ANSWERING) {
             horizon.learn(step);
             // A small pass goes to the solver whole, so its traces need not wait for the edges.
-            intake.answer(step, isFewLeft(step) ? toTrace : null);
+            waiting.answer(step, isFewLeft(step) ? toTrace : null);
             remainder.trace(step, toTrace);
-            step.contribute(OPEN_EDGES, intake.waiting());
+            step.contribute(OPEN_EDGES, waiting.size() + intake.forward(step));
+            step.contribute(UNSETTLED, 1);
             return;
         }
         jumping.receive(step);
@@ -107,27 +104,31 @@ final class ContractionLoop implements Loop {
 
     @Override
     public void finish(Finish finish) {
+        if (waiting.size() > 0 || solver.hasEdges() || hooks.unattached() > 0) {
+            throw new IllegalStateException("The loop has ended with links left in partition " + partition);
+        }
         attachment.finish(finish, hooks);
         horizon.finish(finish);
         finish.publish(LabelQueries.ACCOUNTS, finish.table(Forest.ACCOUNTS).size());
         finish.publish(LabelQueries.COMPONENTS, SizeIndex.countRoots(finish.table(SizeIndex.SIZES)));
     }
 
-    /** Tells whether this partition has sent any edges. */
+    /** Tells whether this partition has sent any links or edges. */
     private boolean moveEdges(Superstep step, Rows toTrace) {
         Rows edges = new Rows(Edge.WIDTH);
-        intake.addEdges(step, edges);
-        hooks.acceptProposals(step, edges);
-        if (!isFewLeft(step)) {
-            int open = router.propose(step, edges);
-            step.contribute(OPEN_EDGES, open);
-            return open > 0;
+        int open = waiting.release(step, edges);
+        int firstUntraced = step.number() == FIRST_WITH_EDGES ? edges.size() : 0;
+        Rows own = new Rows(Edge.WIDTH);
+        HalfLinks.addEdges(step, partition, isFewLeft(step) ? edges : own, edges);
+        hooks.acceptProposals(step, own, edges);
+        if (isFewLeft(step)) {
+            remainder.handOver(step, edges);
+            Remainder.addEnds(edges, firstUntraced, toTrace);
+        } else {
+            open += EdgeRouter.propose(step, edges, strategy);
         }
-        remainder.handOver(step, edges);
-        if (step.number() > FIRST_WITH_EDGES) {
-            Remainder.addEnds(edges, toTrace);
-        }
-        return !edges.isEmpty();
+        step.contribute(OPEN_EDGES, open);
+        return open > 0 || !edges.isEmpty();
     }
 
     private void attachOnceSettled(Superstep step) {
@@ -135,13 +136,13 @@ final class ContractionLoop implements Loop {
             return;
         }
         if (step.aggregated(UNSETTLED) == 0 || jumping.knowsAllSurvivors()) {
-            attachment.attach(step, hooks);
+            attachment.attach(step, hooks, jumping);
         } else {
             step.voteToContinue();
         }
     }
 
     private boolean isFewLeft(Superstep step) {
-        return step.aggregated(OPEN_EDGES) <= remainderEdges;
+        return step.aggregated(OPEN_EDGES) <= strategy.remainderEdges();
     }
 }

@@ -8,7 +8,9 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
+import dev.windlass.components.common.Endpoints;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestWriter;
@@ -40,6 +42,9 @@ final class Hooks {
     /** For a root that is not hooked: its latest row of {@link #waiters}, plus one. */
     private static final int WAITER = 3;
 
+    /** For an attached account whose hook has been loaded, and which so has no waiters: its former ring. */
+    private static final int FORMER_RING = WAITER;
+
     private final int partition;
     private final PointerJumping jumping;
 
@@ -70,13 +75,17 @@ final class Hooks {
         replacements = context.rows("replacements", 2);
     }
 
-    /** Leaves each account with the earliest edge that leads up from it. All other edges go on from above their near end. */
-    void acceptProposals(Superstep step, Rows passedOn) {
-        TableView forest = step.table(Forest.ACCOUNTS);
+    /**
+     * Leaves each account with the earliest edge that leads up from it. All other edges go on from above their near end.
+     *
+     * @param own further proposals, which have not been in any message
+     */
+    void acceptProposals(Superstep step, Rows own, Rows passedOn) {
+        Table forest = step.table(Forest.ACCOUNTS);
         long horizon = Horizon.of(step);
         int firstHook = Joins.firstOfWindow(step);
         Outbox askers = step.outbox(PointerJumping.ANSWERS);
-        List<Rows> batches = new ArrayList<>();
+        List<Rows> batches = new ArrayList<>(List.of(own));
         step.inbox(PROPOSALS).forEach(batches::add);
         reserve(batches.stream().mapToInt(Rows::size).sum());
         Rows early = new Rows(Edge.WIDTH);
@@ -94,26 +103,16 @@ final class Hooks {
         if (addresses.isEmpty()) {
             return;
         }
-        TableView forest = phase.table(Forest.ACCOUNTS);
-        int firstHook = Joins.firstOfWindow(phase);
-        int[] stored = new int[addresses.size()];
-        int count = 0;
-        for (int row = 0; row < stored.length; row++) {
-            int slot = Keys.addressIndex(addresses.get(row, 0));
-            if (!Forest.isRoot(forest, slot) && Forest.hook(forest, slot) >= firstHook) {
-                int account = accounts.insert(slot);
-                if (edgeOf(account) == NONE) {
-                    // Any edge will do until the real one is read: it keeps the account from being listed twice.
-                    accounts.set(account, EDGE, 1);
-                    stored[count++] = Forest.hook(forest, slot);
-                }
-            }
-        }
-        Arrays.sort(stored, 0, count);
-        int firstLoaded = edges.size();
-        Joins.addEdges(phase, partition, Arrays.copyOf(stored, count), edges);
-        for (int edge = firstLoaded; edge < edges.size(); edge++) {
-            accounts.set(accounts.find(Keys.addressIndex(edges.get(edge, Edge.NEAR))), EDGE, edge + 1L);
+        long[] wanted = storedAndNotLoaded(phase.table(Forest.ACCOUNTS), Joins.firstOfWindow(phase), addresses);
+        // In this order each block is read once.
+        Arrays.sort(wanted);
+        Joins joins = new Joins(phase, partition);
+        edges.reserve(wanted.length);
+        for (long hookAndAccount : wanted) {
+            int hook = Endpoints.first(hookAndAccount);
+            int account = Endpoints.second(hookAndAccount);
+            accounts.set(account, EDGE, joins.addEdge(hook, edges) + 1L);
+            accounts.set(account, FORMER_RING, joins.formerRing(hook));
         }
     }
 
@@ -137,7 +136,7 @@ final class Hooks {
      * answer that is not a survivor.
      */
     boolean answerJumps(Superstep step) {
-        TableView forest = step.table(Forest.ACCOUNTS);
+        Table forest = step.table(Forest.ACCOUNTS);
         Outbox askers = step.outbox(PointerJumping.ANSWERS);
         for (Rows questions : step.inbox(PointerJumping.QUESTIONS)) {
             answerOrKeep(questions, Handle.storedAbove(forest, questions), askers);
@@ -152,17 +151,25 @@ final class Hooks {
         return unattached.size();
     }
 
-    int slot(int root) {
-        return (int) accounts.get(accountOf(root), 0);
+    /** Returns for each of them the highest {@linkplain PointerJumping target} that is known to be above it. */
+    int[] topsOfUnattached() {
+        int[] tops = new int[unattached.size()];
+        for (int root = 0; root < tops.length; root++) {
+            tops[root] = jumping.top((int) accounts.get(accountOf(root), TARGET) - 1);
+        }
+        return tops;
     }
 
-    /** Returns the address of the highest account that is known to be above a hooked root. */
-    long top(int root) {
-        return Handle.address(pointer(accountOf(root)));
+    int[] slotsOfUnattached(int[] roots) {
+        int[] slots = new int[roots.length];
+        for (int index = 0; index < slots.length; index++) {
+            slots[index] = (int) accounts.get(accountOf(roots[index]), 0);
+        }
+        return slots;
     }
 
-    void attach(int root, long survivor, ForestWriter forest) {
-        forest.attach(edges, edgeOf(accountOf(root)), survivor);
+    int edgeOfUnattached(int root) {
+        return edgeOf(accountOf(root));
     }
 
     /** Comes after all hooked roots have been attached. The hooks stay, because other partitions may still ask about them. */
@@ -172,11 +179,30 @@ final class Hooks {
 
     void storeReplacements(ForestWriter forest) {
         for (int row = 0; row < replacements.size(); row++) {
-            int edge = (int) replacements.get(row, 1);
-            if (edge == edgeOf((int) replacements.get(row, 0))) {
-                forest.rehook(edges, edge);
+            int account = (int) replacements.get(row, 0);
+            if (replacements.get(row, 1) == edgeOf(account)) {
+                forest.rehook(edges, edgeOf(account), (int) accounts.get(account, FORMER_RING));
             }
         }
+    }
+
+    /** Returns the row in the {@link Joins} and in {@link #accounts} of each, as a pair. */
+    private long[] storedAndNotLoaded(TableView forest, int firstHook, Rows addresses) {
+        long[] wanted = new long[addresses.size()];
+        int count = 0;
+        for (int row = 0; row < wanted.length; row++) {
+            int slot = Keys.addressIndex(addresses.get(row, 0));
+            long state = Forest.state(forest, slot);
+            if (!Forest.isRoot(state) && Forest.hookIn(state) >= firstHook) {
+                int account = accounts.insert(slot);
+                if (edgeOf(account) == NONE) {
+                    // Any edge will do until the real one is read: it keeps the account from being listed twice.
+                    accounts.set(account, EDGE, 1);
+                    wanted[count++] = Endpoints.pair(Forest.hookIn(state), account);
+                }
+            }
+        }
+        return Arrays.copyOf(wanted, count);
     }
 
     private void reserve(int proposals) {
@@ -258,7 +284,7 @@ final class Hooks {
         int target = jumping.follow(pointer);
         accounts.set(account, TARGET, target + 1L);
         for (long waiter = accounts.get(account, WAITER); waiter > 0; waiter = waiters.get((int) waiter - 1, 1)) {
-            answer(askers, waiters.get((int) waiter - 1, 0), jumping.top(target));
+            answer(askers, waiters.get((int) waiter - 1, 0), jumping.handle(jumping.top(target)));
         }
     }
 
@@ -294,6 +320,6 @@ final class Hooks {
     }
 
     private long pointer(int account) {
-        return jumping.top((int) accounts.get(account, TARGET) - 1);
+        return jumping.handle(jumping.top((int) accounts.get(account, TARGET) - 1));
     }
 }

@@ -1,165 +1,124 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Channel;
-import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-import dev.windlass.api.Table;
-import dev.windlass.components.common.Endpoints;
 import dev.windlass.components.contraction.store.Edge;
-import dev.windlass.components.contraction.store.Forest;
-import dev.windlass.components.contraction.store.Handle;
-import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Turns one partition's links between ids into {@linkplain Edge edges} between handles, in three supersteps. */
+/**
+ * Starts one partition's links on their way to becoming {@linkplain Edge edges} between handles. Most go to the owner of their {@code src},
+ * and from there as {@link HalfLinks} to the owner of their {@code dst}. Two kinds are {@link WaitingLinks} instead:
+ *
+ * <ul>
+ *   <li>Those of a busy account, which would swamp its owner.
+ *   <li>All, if there are few. That takes twice the messages, but has both ends looked up a superstep sooner.
+ * </ul>
+ */
 final class Intake {
-    /** An id, and where to answer. */
-    static final Channel QUESTIONS = Channel.byKey("questions", 2);
+    private static final int DST_KEY = 1;
+    private static final int TIME = 2;
 
-    /**
-     * Where the answer goes, the account, and the handle of its parent, or of itself if it is a root. The account is an address, but if
-     * an earlier pass over this window attached it, then it is a handle.
-     */
-    static final Channel ANSWERS = Channel.byAddress("answers", 3);
+    /** The key of the {@code src} and the fields above, with the {@linkplain LinkRows link's} bytes. */
+    static final Channel LINKS = Channel.byKey("links", TIME + 1);
 
-    private static final int ENDS = 0;
-    private static final int TIME = 1;
-    private static final int TIE_BREAKER = 2;
+    /** An account is busy if all partitions together might send its owner this share of what a partition has to look up. */
+    private static final int LOOKUPS_PER_BUSY_ACCOUNT = 16;
+
+    /** Many ordinary accounts come twice. */
+    private static final int LEAST_BUSY_COUNT = 3;
 
     private final LoopContext context;
+    private final Strategy strategy;
+    private final WaitingLinks waiting;
 
-    // Only prepare and entry use these two, and no restore comes between those.
-    private final Endpoints endpoints;
-    private long latestTime = Long.MIN_VALUE;
-
-    /** The fields above, and the kind. */
-    private final Rows links;
-
-    Intake(LoopContext context) {
+    Intake(LoopContext context, Strategy strategy, WaitingLinks waiting) {
         this.context = context;
-        endpoints = new Endpoints(context.partition(), QUESTIONS.width());
-        links = context.rows("links", TIE_BREAKER + 1);
+        this.strategy = strategy;
+        this.waiting = waiting;
     }
 
-    void prepare(Rows batch) {
-        endpoints.reserve(2 * batch.size());
-        links.reserve(batch.size());
+    /** Sends each link off or makes it wait, and returns how many there are. */
+    long enter(Superstep step) {
+        long links = step.input().stream().mapToLong(Rows::size).sum();
+        step.input().forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
+        if (links <= strategy.fewLinks()) {
+            step.input().forEach(this::askAboutAll);
+        } else {
+            long busyCount = 2 * links / context.partitions() / LOOKUPS_PER_BUSY_ACCOUNT;
+            Repeats ends = new Repeats(2 * links, Math.max(LEAST_BUSY_COUNT, busyCount));
+            if (strategy.sparesHubs()) {
+                step.input().forEach(batch -> countEnds(batch, ends));
+            }
+            step.input().forEach(batch -> send(batch, ends, step.outbox(LINKS)));
+        }
+        waiting.ask(step);
+        return links;
+    }
+
+    /** Looks up the {@code src} of the links that have come here and sends them on. Returns how many there are. */
+    long forward(Superstep step) {
+        OwnAccounts accounts = new OwnAccounts(step, context.partition());
+        long links = 0;
+        for (Rows batch : step.inbox(LINKS)) {
+            forward(batch, accounts, Horizon.of(step), new HalfLinks(step));
+            links += batch.size();
+        }
+        return links;
+    }
+
+    private static long latestTime(Rows batch) {
+        long latest = Long.MIN_VALUE;
         for (int row = 0; row < batch.size(); row++) {
-            int src = endpoints.add(batch, row, LinkEnd.SRC);
-            int dst = endpoints.add(batch, row, LinkEnd.DST);
-            if (src != dst) {
-                latestTime = Math.max(latestTime, LinkRows.time(batch, row));
-                links.add(Endpoints.pair(src, dst), LinkRows.time(batch, row), LinkRows.tieBreaker(batch, row));
-                links.appendBytes(batch.bytes(), LinkRows.kindOffset(batch, row), LinkRows.kindLength(batch, row));
+            latest = Math.max(latest, LinkRows.time(batch, row));
+        }
+        return latest;
+    }
+
+    private void askAboutAll(Rows batch) {
+        for (int row = 0; row < batch.size(); row++) {
+            waiting.add(batch, row, true, true);
+        }
+    }
+
+    private static void countEnds(Rows batch, Repeats ends) {
+        for (int row = 0; row < batch.size(); row++) {
+            ends.add(LinkEnd.SRC.key(batch, row));
+            ends.add(LinkEnd.DST.key(batch, row));
+        }
+    }
+
+    private void send(Rows batch, Repeats ends, Outbox owners) {
+        for (int row = 0; row < batch.size(); row++) {
+            long src = LinkEnd.SRC.key(batch, row);
+            long dst = LinkEnd.DST.key(batch, row);
+            if (ends.isFrequent(src) || ends.isFrequent(dst)) {
+                waiting.add(batch, row, ends.isFrequent(src), ends.isFrequent(dst));
+                continue;
+            }
+            owners.send(src, dst, LinkRows.time(batch, row));
+            if (batch.hasBytes()) {
+                owners.appendBytes(batch.bytes(), batch.bytesOffset(row), batch.bytesLength(row));
             }
         }
     }
 
-    /** Returns how many links wait for answers. */
-    int waiting() {
-        return links.size();
-    }
-
-    void ask(Superstep step) {
-        endpoints.ask(step.outbox(QUESTIONS));
-        step.contribute(Horizon.LATEST_TIME, latestTime);
-    }
-
-    /** Answers the questions. For a pass that goes to the solver whole, it also lists the handles at which edges will start. */
-    void answer(Superstep step, @Nullable Rows smallPassEnds) {
-        Table accounts = step.table(Forest.ACCOUNTS);
-        int firstHook = Joins.firstOfWindow(step);
-        Outbox askers = step.outbox(ANSWERS);
-        for (Rows questions : step.inbox(QUESTIONS)) {
-            answer(questions, accounts, firstHook, askers, smallPassEnds);
-        }
-    }
-
-    /** Adds an edge for each link whose accounts may have been apart until its time. */
-    void addEdges(Superstep step, Rows edges) {
-        if (links.isEmpty()) {
-            return;
-        }
-        Answers answers = Answers.in(step);
-        long horizon = Horizon.of(step);
-        edges.reserve(links.size());
-        for (int link = 0; link < links.size(); link++) {
-            addEdge(link, answers, links.get(link, TIME) > horizon, edges);
-        }
-        links.clear();
-    }
-
-    private void answer(Rows questions, Table accounts, int firstHook, Outbox askers, @Nullable Rows smallPassEnds) {
-        int[] slots = accounts.insertKeysOf(questions);
+    private static void forward(Rows links, OwnAccounts accounts, long horizon, HalfLinks onward) {
+        int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
         for (int row = 0; row < slots.length; row++) {
-            long account = Keys.address(context.partition(), slots[row]);
-            long above = Handle.storedAbove(accounts, account);
-            if (!Handle.isSameAccount(above, account) && Forest.hook(accounts, slots[row]) >= firstHook) {
-                account = Handle.ofAttached(accounts, account);
-                // A small pass's traces start before any link's time is known here, and so take no short cut.
-                above = smallPassEnds == null ? above : account;
-            }
-            askers.send(questions.get(row, Endpoints.REPLY_TO), account, above);
-            if (smallPassEnds != null) {
-                smallPassEnds.add(above);
-            }
-        }
-    }
-
-    private void addEdge(int link, Answers answers, boolean isPastHorizon, Rows edges) {
-        int src = Endpoints.first(links.get(link, ENDS));
-        int dst = Endpoints.second(links.get(link, ENDS));
-        long near = answers.end(src, isPastHorizon);
-        long far = answers.end(dst, isPastHorizon);
-        if (!Handle.isSameAccount(near, far)) {
-            int edge = edges.add(near, far, answers.address(src) | Edge.SRC_BIT, answers.address(dst));
-            edges.set(edge, Edge.TIME, links.get(link, TIME));
-            edges.set(edge, Edge.TIE_BREAKER, links.get(link, TIE_BREAKER));
-            edges.appendBytes(links.bytes(), links.bytesOffset(link), links.bytesLength(link));
-        }
-    }
-
-    /** What the owners have said, by the number of the endpoint. */
-    private static final class Answers {
-        private final long[] accounts;
-        private final long[] aboves;
-
-        private Answers(int endpoints) {
-            accounts = new long[endpoints];
-            aboves = new long[endpoints];
-        }
-
-        static Answers in(Superstep step) {
-            List<Rows> batches = new ArrayList<>();
-            step.inbox(ANSWERS).forEach(batches::add);
-            Answers answers = new Answers(batches.stream().mapToInt(Rows::size).sum());
-            batches.forEach(answers::scatter);
-            return answers;
-        }
-
-        long address(int endpoint) {
-            return Handle.address(accounts[endpoint]);
-        }
-
-        /** Returns the highest handle that is known to be joined to an account by links before a given one. */
-        long end(int endpoint, boolean isPastHorizon) {
-            boolean isAttachedInWindow = accounts[endpoint] != address(endpoint);
-            return isAttachedInWindow && !isPastHorizon ? accounts[endpoint] : aboves[endpoint];
-        }
-
-        private void scatter(Rows batch) {
-            for (int row = 0; row < batch.size(); row++) {
-                int endpoint = Keys.addressIndex(batch.get(row, 0));
-                accounts[endpoint] = batch.get(row, 1);
-                aboves[endpoint] = batch.get(row, 2);
-            }
+            long dst = links.get(row, DST_KEY);
+            long time = links.get(row, TIME);
+            onward.send(
+                    dst,
+                    accounts.end(slots[row], time > horizon),
+                    accounts.address(slots[row]) | Edge.SRC_BIT,
+                    time,
+                    LinkRows.tieBreaker(links.get(row, 0), dst, links, row),
+                    links,
+                    row);
         }
     }
 }

@@ -41,9 +41,18 @@ final class PointerJumping {
         targets.reserve(moreTargets);
     }
 
-    /** Returns the handle of the highest account that is known to be above a target, or else its own. */
-    long top(int target) {
-        return targets.handle(targets.top(target));
+    /** Returns how many accounts it has met. They are numbered from 0. */
+    int targets() {
+        return targets.size();
+    }
+
+    /** Returns the highest target that is known to be above one, or else that one. */
+    int top(int target) {
+        return targets.top(target);
+    }
+
+    long handle(int target) {
+        return targets.handle(target);
     }
 
     void receive(Superstep step) {
@@ -71,7 +80,7 @@ final class PointerJumping {
     /** Tells whether the solver has named the survivor of every target. */
     boolean knowsAllSurvivors() {
         for (int target = 0; target < targets.size(); target++) {
-            if (!Handle.isSurvivor(top(target))) {
+            if (!Handle.isSurvivor(handle(top(target)))) {
                 return false;
             }
         }

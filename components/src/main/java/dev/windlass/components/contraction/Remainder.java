@@ -35,7 +35,7 @@ final class Remainder {
         traced = context.keyedRows("traced", 1);
     }
 
-    /** Sends edges to the solver. All partitions do so in one superstep, after which no proposal changes a hook. */
+    /** Sends edges to the solver. From the first superstep in which partitions do so, no proposal changes a hook. */
     void handOver(Superstep step, Rows edges) {
         Outbox outbox = step.outbox(Solver.EDGES);
         for (int row = 0; row < edges.size(); row++) {
@@ -43,9 +43,9 @@ final class Remainder {
         }
     }
 
-    /** Adds the ends of some edges to the handles that are to be traced. */
-    static void addEnds(Rows edges, Rows handles) {
-        for (int row = 0; row < edges.size(); row++) {
+    /** Adds the ends of the edges from a row on to the handles that are to be traced. */
+    static void addEnds(Rows edges, int from, Rows handles) {
+        for (int row = from; row < edges.size(); row++) {
             handles.add(edges.get(row, Edge.NEAR));
             handles.add(edges.get(row, Edge.FAR));
         }

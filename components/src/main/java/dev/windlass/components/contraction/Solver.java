@@ -68,6 +68,13 @@ final class Solver {
             trees.link(near(hooks, row), far(hooks, row));
         }
         step.inbox(REPORTS).forEach(this::noteReports);
+        if (step.aggregated(ContractionLoop.OPEN_EDGES) > 0) {
+            // More may be on their way. If they are all dropped, no message keeps the loop going.
+            if (hasEdges()) {
+                step.voteToContinue();
+            }
+            return hasEdges();
+        }
         for (int row = 0; row < edges.size(); row++) {
             int near = trees.top(near(edges, row));
             int far = trees.top(far(edges, row));
@@ -75,7 +82,11 @@ final class Solver {
                 return true;
             }
         }
-        return !edges.isEmpty() && solve(step.outbox(SOLUTIONS));
+        return hasEdges() && solve(step.outbox(SOLUTIONS));
+    }
+
+    boolean hasEdges() {
+        return !edges.isEmpty();
     }
 
     private void keep(Rows batch, Rows kept) {

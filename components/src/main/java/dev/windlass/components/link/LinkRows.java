@@ -1,6 +1,7 @@
 package dev.windlass.components.link;
 
 import dev.windlass.api.Keys;
+import dev.windlass.api.Outbox;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 
@@ -66,10 +67,39 @@ public final class LinkRows {
 
     /** Returns a hash of a link's accounts and kind, which orders links of the same time. Stored state depends on it. */
     public static long tieBreaker(RowView links, int row) {
+        return tieBreaker(LinkEnd.SRC.key(links, row), LinkEnd.DST.key(links, row), links, row);
+    }
+
+    /** Returns the same, given the keys of the accounts and any row with the link's bytes. */
+    public static long tieBreaker(long src, long dst, RowView links, int row) {
         int length = links.bytesLength(row);
         long texts = length == 0 ? 0 : Keys.hash(links.bytes(), links.bytesOffset(row), length);
-        long hash = Keys.mix(Keys.mix(LinkEnd.SRC.key(links, row) + Keys.mix(~texts)) + LinkEnd.DST.key(links, row));
-        return hash >>> (Long.SIZE - TIE_BREAKER_BITS);
+        return Keys.mix(Keys.mix(src + Keys.mix(~texts)) + dst) >>> (Long.SIZE - TIE_BREAKER_BITS);
+    }
+
+    /** Returns rows whose keys are the ids of {@code src}, given rows that start with its key and have the bytes of links. */
+    public static Rows srcIds(Rows links) {
+        if (!links.hasBytes()) {
+            return links;
+        }
+        Rows ids = new Rows(1, links.size());
+        for (int row = 0; row < links.size(); row++) {
+            ids.add(links.get(row, 0));
+            ids.appendBytes(links.bytes(), LinkEnd.SRC.textOffset(links, row), LinkEnd.SRC.textLength(links, row));
+        }
+        return ids;
+    }
+
+    /** Gives the last message the bytes of a link that has this one's kind, one of its ends as {@code src}, and an integer as {@code dst}. */
+    public static void appendEndAndKind(Rows links, int row, LinkEnd end, Outbox out) {
+        int textLength = end.textLength(links, row);
+        int kindLength = kindLength(links, row);
+        if (textLength + kindLength > 0) {
+            out.appendBytes(LENGTHS, textLength, 1);
+            out.appendBytes(LENGTHS, 0, 1);
+            out.appendBytes(links.bytes(), end.textOffset(links, row), textLength);
+            out.appendBytes(links.bytes(), kindOffset(links, row), kindLength);
+        }
     }
 
     /** Returns where the kind starts in {@link RowView#bytes()}. */

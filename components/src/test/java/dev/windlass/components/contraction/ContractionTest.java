@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +49,7 @@ class ContractionTest {
             centres.add(1_000L * leaves);
             rings.addAll(Graphs.star(centres.getLast(), leaves));
         }
-        try (Harness harness = new Harness(new Contraction(0), Contraction::reader, PARTITIONS, false)) {
+        try (Harness harness = new Harness(Contraction.withRemainder(0), Contraction::reader, PARTITIONS, false)) {
             harness.run(rings);
 
             assertThat(harness.run(Graphs.chain(centres)).supersteps()).isLessThanOrEqualTo(64);
@@ -92,7 +93,7 @@ class ContractionTest {
 
             @Override
             public void step(Superstep step) {
-                new ContractionLoop(context, 0, EdgeRouter.THROUGH_TREE).step(step);
+                new ContractionLoop(context, Strategy.DEFAULT).step(step);
             }
         });
         try (Harness harness = new Harness(withoutEntry, Contraction::reader, 1, true)) {
@@ -100,10 +101,23 @@ class ContractionTest {
         }
     }
 
+    /** A busy account's links take a superstep longer than the others, and here none of them becomes an edge. */
+    @Test
+    void theSolverKeepsTheLoopGoingWhileItWaitsForLinksThatChangeNothing() {
+        List<Link> star = Graphs.star(100, 20);
+        try (Harness harness = new Harness(Contraction.withRemainder(40), Contraction::reader, 1, false)) {
+            harness.run(star);
+            harness.run(
+                    Stream.concat(star.stream(), Stream.of(Graphs.link(1, 2))).toList());
+
+            harness.assertExact(1);
+        }
+    }
+
     @Test
     void neitherAGiantsRootNorANewHubAmongLargerRingsDrawsACrowd() {
         int pairs = 60_000;
-        try (Harness harness = new Harness(new Contraction(100), Contraction::reader, PARTITIONS, false)) {
+        try (Harness harness = new Harness(Contraction.withRemainder(100), Contraction::reader, PARTITIONS, false)) {
             harness.run(LongStream.range(0, pairs)
                     .mapToObj(pair -> Graphs.link(2 * pair, 2 * pair + 1))
                     .toList());

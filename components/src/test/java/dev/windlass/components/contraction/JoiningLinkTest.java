@@ -38,7 +38,7 @@ class JoiningLinkTest {
 
     static Stream<Arguments> partitionsRemaindersPassesAndSeeds() {
         return Stream.of(1, 3, 16)
-                .flatMap(partitions -> Stream.of(0, 40, 100_000)
+                .flatMap(partitions -> Stream.of(0, 12, 40, 100_000)
                         .flatMap(remainder -> Stream.of(1, 2, 7)
                                 .flatMap(passes -> IntStream.range(0, Integer.getInteger("seeds", 4))
                                         .mapToObj(seed -> Arguments.of(partitions, remainder, passes, seed)))));
@@ -52,7 +52,10 @@ class JoiningLinkTest {
         // With no parts listed, every history that has a limit scans its oldest window.
         int maxListed = seed % 2 == 0 ? 0 : 8_192;
         try (Harness harness = new Harness(
-                new Contraction(remainder), window -> new ForestReader(window, maxListed), partitions, seed == 0)) {
+                Contraction.withRemainder(remainder),
+                window -> new ForestReader(window, maxListed),
+                partitions,
+                seed == 0)) {
             windows.forEach(links -> harness.runInPasses(links, passes));
             Kruskal kruskal = new Kruskal(windows, harness::expected);
             for (int window = 0; window < WINDOWS; window++) {
@@ -73,7 +76,8 @@ class JoiningLinkTest {
                 .mapToObj(_ -> new Link(
                         AccountId.of(random.nextInt(900)), AccountId.of(random.nextInt(900)), random.nextInt(500), ""))
                 .toList();
-        try (Harness harness = new Harness(new Contraction(remainder), Contraction::reader, partitions, false)) {
+        try (Harness harness =
+                new Harness(Contraction.withRemainder(remainder), Contraction::reader, partitions, false)) {
             harness.runInPasses(links, passes);
 
             harness.assertExact(0);

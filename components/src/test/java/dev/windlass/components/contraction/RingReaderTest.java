@@ -49,7 +49,8 @@ class RingReaderTest {
     void everyReadOfEveryWindowAgreesWithTheOracle(int partitions, int remainder, int seed) {
         Random random = new Random(seed);
         List<List<Link>> windows = Graphs.randomWindows(1_000L * partitions + 10L * remainder + seed, WINDOWS);
-        try (Harness harness = new Harness(new Contraction(remainder), Contraction::reader, partitions, seed == 0)) {
+        try (Harness harness =
+                new Harness(Contraction.withRemainder(remainder), Contraction::reader, partitions, seed == 0)) {
             int passes = Math.max(1, seed - 2);
             windows.forEach(links -> harness.runInPasses(links, passes));
             Set<Link> accepted = new HashSet<>();

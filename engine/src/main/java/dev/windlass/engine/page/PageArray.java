@@ -8,18 +8,31 @@ import dev.windlass.api.Rows;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A growable array of longs, ints or bytes that stays in memory. Elements are zero until they are set. One thread at a
  * time changes it. Others may read elements meanwhile, since growing it moves none.
+ *
+ * <p>Single elements are reached by their addresses where the JVM allows that. Going through a page's segment takes twice the instructions, so
+ * only half as many cache misses overlap. The page's number is checked either way, and the offset cannot leave the page.
  */
 public final class PageArray implements AutoCloseable {
     private static final MemorySegment[] NO_PAGES = {};
+    private static final long[] NO_ADDRESSES = {};
+
+    /** Without this the JVM would print a warning, as in a job's own tests. */
+    private static final boolean BY_ADDRESS = PageArray.class.getModule().isNativeAccessEnabled();
+
+    @SuppressWarnings("restricted") // The pool's memory outlasts every array that has pages.
+    private static final MemorySegment ALL_MEMORY =
+            BY_ADDRESS ? MemorySegment.NULL.reinterpret(Long.MAX_VALUE) : MemorySegment.NULL;
 
     private final PagePool pool;
     private final int pageShift;
     private final int offsetMask;
     private MemorySegment[] pages = NO_PAGES;
+    private long[] addresses = NO_ADDRESSES;
     private int pageCount;
 
     public PageArray(PagePool pool) {
@@ -41,53 +54,38 @@ public final class PageArray implements AutoCloseable {
 
     public long getLong(long index) {
         long offset = index * Long.BYTES;
-        return pageAt(offset).get(JAVA_LONG_UNALIGNED, offset & offsetMask);
+        return memoryAt(offset).get(JAVA_LONG_UNALIGNED, placeOf(offset));
     }
 
     public void setLong(long index, long value) {
         long offset = index * Long.BYTES;
-        pageAt(offset).set(JAVA_LONG_UNALIGNED, offset & offsetMask, value);
+        memoryAt(offset).set(JAVA_LONG_UNALIGNED, placeOf(offset), value);
     }
 
-    /** Sets the elements from an index on to all fields of some rows, which saves finding the page for each. */
+    /** Takes an element beyond the array's end for zero. */
+    public long getLongOrZero(long index) {
+        boolean isThere = index * Long.BYTES < capacityBytes();
+        VarHandle.acquireFence();
+        return isThere ? getLong(index) : 0;
+    }
+
+    /** Sets the elements from an index on to all fields of some rows. */
     public void setLongs(long index, Rows source) {
-        int width = source.width();
-        long offset = index * Long.BYTES;
-        for (int row = 0; row < source.size(); ) {
-            MemorySegment page = pageAt(offset);
-            long start = offset & offsetMask;
-            int fitting = (int) Math.min(source.size() - row, (page.byteSize() - start) / Long.BYTES / width);
-            for (int field = 0; field < width; field++) {
-                for (int done = 0; done < fitting; done++) {
-                    page.set(
-                            JAVA_LONG_UNALIGNED,
-                            start + ((long) done * width + field) * Long.BYTES,
-                            source.get(row + done, field));
-                }
-                if (fitting == 0) {
-                    setLong(offset / Long.BYTES + field, source.get(row, field));
-                }
+        for (int row = 0; row < source.size(); row++) {
+            for (int field = 0; field < source.width(); field++) {
+                setLong(index + (long) row * source.width() + field, source.get(row, field));
             }
-            row += Math.max(1, fitting);
-            offset += (long) Math.max(1, fitting) * width * Long.BYTES;
         }
     }
 
     public int getInt(long index) {
         long offset = index * Integer.BYTES;
-        return pageAt(offset).get(JAVA_INT_UNALIGNED, offset & offsetMask);
-    }
-
-    /** Takes an element beyond the array's end for zero. */
-    public int getIntOrZero(long index) {
-        boolean isThere = index * Integer.BYTES < capacityBytes();
-        VarHandle.acquireFence();
-        return isThere ? getInt(index) : 0;
+        return memoryAt(offset).get(JAVA_INT_UNALIGNED, placeOf(offset));
     }
 
     public void setInt(long index, int value) {
         long offset = index * Integer.BYTES;
-        pageAt(offset).set(JAVA_INT_UNALIGNED, offset & offsetMask, value);
+        memoryAt(offset).set(JAVA_INT_UNALIGNED, placeOf(offset), value);
     }
 
     public int pageBytes() {
@@ -107,7 +105,7 @@ public final class PageArray implements AutoCloseable {
     }
 
     public byte getByte(long offset) {
-        return pageAt(offset).get(JAVA_BYTE, offset & offsetMask);
+        return memoryAt(offset).get(JAVA_BYTE, placeOf(offset));
     }
 
     public void getBytes(long offset, byte[] target, int targetOffset, int length) {
@@ -147,8 +145,9 @@ public final class PageArray implements AutoCloseable {
     @Override
     public void close() {
         MemorySegment[] freed = Arrays.copyOf(pages, pageCount);
-        pages = NO_PAGES;
         pageCount = 0;
+        pages = NO_PAGES;
+        addresses = NO_ADDRESSES;
         for (int page = freed.length - 1; page >= 0; page--) {
             pool.give(freed[page]);
         }
@@ -158,12 +157,25 @@ public final class PageArray implements AutoCloseable {
     private void addPage() {
         if (pageCount == pages.length) {
             MemorySegment[] longer = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));
+            long[] moreAddresses = Arrays.copyOf(addresses, longer.length);
             VarHandle.releaseFence();
             pages = longer;
+            addresses = moreAddresses;
         }
         pages[pageCount] = pool.take().fill((byte) 0);
+        addresses[pageCount] = pages[pageCount].address();
         VarHandle.releaseFence();
         pageCount++;
+    }
+
+    private MemorySegment memoryAt(long offset) {
+        return BY_ADDRESS ? ALL_MEMORY : pageAt(offset);
+    }
+
+    /** Returns where an offset is in {@link #memoryAt}. */
+    private long placeOf(long offset) {
+        long start = BY_ADDRESS ? addresses[Objects.checkIndex((int) (offset >>> pageShift), pageCount)] : 0;
+        return start + (offset & offsetMask);
     }
 
     private MemorySegment pageAt(long offset) {

@@ -16,9 +16,6 @@ public final class PagePool {
     private static final int MIN_CHUNK_PAGES = 16;
     private static final int MAX_CHUNK_BYTES = 4 << 20;
 
-    /** Caches may take one part in this many of the capacity. */
-    private static final int CACHE_DIVISOR = 16;
-
     private final int pageBytes;
     private final long capacityBytes;
     private final SegmentAllocator system;
@@ -26,7 +23,6 @@ public final class PagePool {
     private final @Nullable PagePool parent;
     private volatile long usedBytes;
     private volatile long reservedBytes;
-    private long cacheBytes;
 
     /**
      * Creates an empty pool.
@@ -86,24 +82,6 @@ public final class PagePool {
                 free.addLast(chunk.asSlice(offset, pageBytes));
             }
             reservedBytes += chunkBytes;
-        }
-    }
-
-    /** Asks for leave to keep that many more bytes in pages that only save time. All of a node's caches share one budget. */
-    public synchronized boolean tryReserveCache(long bytes) {
-        if (parent != null) {
-            return parent.tryReserveCache(bytes);
-        }
-        boolean fits = cacheBytes + bytes <= capacityBytes / CACHE_DIVISOR;
-        cacheBytes += fits ? bytes : 0;
-        return fits;
-    }
-
-    public synchronized void releaseCache(long bytes) {
-        if (parent != null) {
-            parent.releaseCache(bytes);
-        } else {
-            cacheBytes -= bytes;
         }
     }
 

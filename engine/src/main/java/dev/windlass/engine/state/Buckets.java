@@ -1,7 +1,7 @@
 package dev.windlass.engine.state;
 
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
 
@@ -16,6 +16,9 @@ final class Buckets implements AutoCloseable {
     /** As many cache misses as are worth overlapping. */
     static final int PREFETCH_ROWS = 128;
 
+    /** A probe often runs this far past its first bucket, and so into the next cache line. */
+    private static final int USUAL_RUN = 8;
+
     /** Sorting this share of the rows at a time takes 1.5 bytes of heap for each row of the table. */
     private static final int SWEEPS = 8;
 
@@ -24,7 +27,14 @@ final class Buckets implements AutoCloseable {
     private final int count;
     private final int slotBits;
     private final int slotMask;
-    private final int[] prefetched = new int[PREFETCH_ROWS];
+
+    /** Of the keys that are being prefetched. Only the writer uses it. */
+    private final int[] hashes = new int[PREFETCH_ROWS];
+
+    /** Only keeps the compiler from dropping loads. */
+    @SuppressWarnings("unused")
+    private int prefetched;
+
     private int indexed;
 
     /** The rows before this slot may probe past later ones among themselves, so taking any out means entering the rest again. */
@@ -58,8 +68,13 @@ final class Buckets implements AutoCloseable {
      * on, so another thread may be adding those.
      */
     int probe(long key, byte[] bytes, int offset, int length, int end) {
+        return probeFrom(home(hash(key)), key, bytes, offset, length, end);
+    }
+
+    /** Like {@link #probe}, for a key that is not in any bucket before the given one. */
+    int probeFrom(int start, long key, byte[] bytes, int offset, int length, int end) {
         int hash = hash(key);
-        for (int bucket = home(hash); ; bucket = after(bucket)) {
+        for (int bucket = start; ; bucket = after(bucket)) {
             int entry = entries.getInt(bucket);
             if (entry == 0) {
                 return ~bucket;
@@ -83,11 +98,12 @@ final class Buckets implements AutoCloseable {
         while (indexed < end) {
             int rowsNow = Math.min(PREFETCH_ROWS, end - indexed);
             for (int row = 0; row < rowsNow; row++) {
-                prefetched[row] = homeEntry(rows.get(indexed + row, 0));
+                hashes[row] = hash(rows.key(indexed + row));
             }
+            prefetchHomes(rowsNow);
             for (int row = 0; row < rowsNow; row++) {
-                long key = rows.get(indexed, 0);
-                addAt(firstFreeFrom(home(hash(key))), key);
+                entries.setInt(firstFreeFrom(home(hashes[row])), (hashes[row] << slotBits) | (indexed + 1));
+                indexed++;
             }
         }
     }
@@ -99,11 +115,11 @@ final class Buckets implements AutoCloseable {
     void addSorted(int end) {
         int pageShift = Integer.numberOfTrailingZeros(entries.pageBytes() / Integer.BYTES);
         int[] page = new int[1 << pageShift];
-        int[] hashes = new int[Math.ceilDiv(end, SWEEPS)];
-        long[] sorted = new long[hashes.length];
+        int[] shareHashes = new int[Math.ceilDiv(end, SWEEPS)];
+        long[] sorted = new long[shareHashes.length];
         while (indexed < end) {
-            int rowsNow = Math.min(hashes.length, end - indexed);
-            int[] ends = sortByPage(rowsNow, pageShift, hashes, sorted);
+            int rowsNow = Math.min(shareHashes.length, end - indexed);
+            int[] ends = sortByPage(rowsNow, pageShift, shareHashes, sorted);
             for (int number = 0; number < ends.length; number++) {
                 fillPage(number << pageShift, page, sorted, number == 0 ? 0 : ends[number - 1], ends[number]);
             }
@@ -113,19 +129,19 @@ final class Buckets implements AutoCloseable {
     }
 
     /** Returns where each page's rows end in {@code sorted}, which gets a row's home in the upper half and its entry in the lower. */
-    private int[] sortByPage(int rowsNow, int pageShift, int[] hashes, long[] sorted) {
+    private int[] sortByPage(int rowsNow, int pageShift, int[] shareHashes, long[] sorted) {
         int[] next = new int[((count - 1) >>> pageShift) + 1];
         for (int row = 0; row < rowsNow; row++) {
-            hashes[row] = hash(rows.get(indexed + row, 0));
-            next[home(hashes[row]) >>> pageShift]++;
+            shareHashes[row] = hash(rows.key(indexed + row));
+            next[home(shareHashes[row]) >>> pageShift]++;
         }
         for (int page = 0, start = 0; page < next.length; page++) {
             start += next[page];
             next[page] = start - next[page];
         }
         for (int row = 0; row < rowsNow; row++) {
-            int home = home(hashes[row]);
-            int entry = (hashes[row] << slotBits) | (indexed + row + 1);
+            int home = home(shareHashes[row]);
+            int entry = (shareHashes[row] << slotBits) | (indexed + row + 1);
             sorted[next[home >>> pageShift]++] = ((long) home << Integer.SIZE) | Integer.toUnsignedLong(entry);
         }
         return next;
@@ -169,7 +185,7 @@ final class Buckets implements AutoCloseable {
             addSorted(newSize);
         }
         for (; indexed > newSize; indexed--) {
-            int bucket = home(hash(rows.get(indexed - 1, 0)));
+            int bucket = home(hash(rows.key(indexed - 1)));
             while (slotIn(entries.getInt(bucket)) != indexed - 1) {
                 bucket = after(bucket);
             }
@@ -177,20 +193,37 @@ final class Buckets implements AutoCloseable {
         }
     }
 
-    /** Returns the entry in a key's own bucket. It decides no branch, so the cache misses of many calls overlap. */
-    int homeEntry(long key) {
-        return entries.getInt(home(hash(key)));
+    /**
+     * Guesses the slots of up to {@link #PREFETCH_ROWS} keys from their hashes alone. A guess is the first slot whose hash matches, or if
+     * there is none the complement of the empty bucket that ended the search.
+     */
+    void guessSlots(Rows keys, int from, int to, int[] guesses) {
+        for (int row = from; row < to; row++) {
+            hashes[row - from] = hash(keys.get(row, 0));
+        }
+        prefetchHomes(to - from);
+        for (int row = from; row < to; row++) {
+            guesses[row] = guessSlot(hashes[row - from]);
+        }
     }
 
-    /** Returns the first slot whose hash matches, or {@link KeyedRows#ABSENT}, given {@link #homeEntry}. Reads no row. */
-    int likelySlot(long key, int homeEntry) {
-        int hash = hash(key);
-        int entry = homeEntry;
-        for (int bucket = home(hash); entry != 0 && !mayMatch(entry, hash); ) {
-            bucket = after(bucket);
-            entry = entries.getInt(bucket);
+    private int guessSlot(int hash) {
+        for (int bucket = home(hash); ; bucket = after(bucket)) {
+            int entry = entries.getInt(bucket);
+            if (entry == 0 || mayMatch(entry, hash)) {
+                return entry == 0 ? ~bucket : slotIn(entry);
+            }
         }
-        return slotIn(entry);
+    }
+
+    /** No load here decides a branch, so their cache misses overlap. */
+    private void prefetchHomes(int keys) {
+        int sum = 0;
+        for (int key = 0; key < keys; key++) {
+            int home = home(hashes[key]);
+            sum += entries.getInt(home) + entries.getInt(Math.min(home + USUAL_RUN, count - 1));
+        }
+        prefetched = sum;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.windlass.api.ArchiveView;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.Query;
+import dev.windlass.api.RowPacking;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
@@ -77,8 +78,9 @@ public final class CarriedState implements AutoCloseable {
             return logs.getLast();
         };
         for (TableSpec spec : job.declared(TableSpec.class)) {
-            var table = new VersionedTable(
-                    spec.name(), new PagedRows(pool, spec.width()), partition, pool, nextLog.get(), shape.writeLock());
+            RowPacking packing = spec.packing() == null ? null : spec.packing().apply(partitions);
+            var rows = new PagedRows(pool, spec.width(), packing);
+            var table = new VersionedTable(spec.name(), rows, partition, pool, nextLog.get(), shape.writeLock());
             tables.put(spec.name(), table);
             parts.add(table);
         }

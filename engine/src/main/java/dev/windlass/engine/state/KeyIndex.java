@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyIndex implements AutoCloseable {
     private static final int MIN_BUCKETS = 64;
     private static final int MAX_BUCKETS = 1 << 30;
-    private static final double GROWTH = 1.5;
-    private static final double LOAD_TO_GROW = 0.72;
-    private static final double MAX_LOAD = 0.8;
+    private static final double GROWTH = 1.4;
+    private static final double LOAD_TO_GROW = 0.83;
+    private static final double MAX_LOAD = 0.85;
 
     /** Growing goes on each time that this many rows have been added. */
     private static final int ROWS_PER_STEP = 64;
@@ -45,27 +45,19 @@ final class KeyIndex implements AutoCloseable {
     }
 
     int insert(long key, byte[] bytes, int offset, int length) {
-        int found = buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE);
-        if (found >= 0) {
-            return found;
-        }
-        int slot = rows.add(key, bytes, offset, length);
-        buckets.addAt(~found, key);
-        if (slot >= nextStepAt) {
-            catchUp();
-        }
-        return slot;
+        return insert(buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE), key, bytes, offset, length);
     }
 
     int[] insertKeysOf(Rows source) {
         int[] slots = new int[source.size()];
         for (int from = 0; from < slots.length; from += Buckets.PREFETCH_ROWS) {
             int to = Math.min(from + Buckets.PREFETCH_ROWS, slots.length);
-            prefetch(source, from, to, slots);
-            for (int row = from; row < to; row++) {
-                slots[row] =
-                        insert(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
+            buckets.guessSlots(source, from, to, slots);
+            if (rows.size() > 0) {
+                rows.prefetch(slots, from, to);
+                rows.prefetchKeys(slots, from, to);
             }
+            confirmOrInsert(source, from, to, slots);
         }
         return slots;
     }
@@ -106,24 +98,34 @@ final class KeyIndex implements AutoCloseable {
         }
     }
 
-    /**
-     * Loads the buckets and rows that some keys will probably need. The buckets are one loop and the rows another, in
-     * which no load decides a branch, so their cache misses overlap.
-     * The results go to {@code scratch} only so that the loads are not optimised away.
-     */
-    private void prefetch(Rows source, int from, int to, int[] scratch) {
-        if (rows.size() == 0) {
-            return;
-        }
+    /** Replaces {@linkplain Buckets#guessSlots guesses} by slots. */
+    private void confirmOrInsert(Rows source, int from, int to, int[] slots) {
+        Buckets guessed = buckets;
+        byte[] bytes = source.bytes();
         for (int row = from; row < to; row++) {
-            scratch[row] = buckets.homeEntry(source.get(row, 0));
+            long key = source.get(row, 0);
+            int offset = source.bytesOffset(row);
+            int length = source.bytesLength(row);
+            if (slots[row] < 0 && buckets == guessed) {
+                int found = buckets.probeFrom(~slots[row], key, bytes, offset, length, Integer.MAX_VALUE);
+                slots[row] = insert(found, key, bytes, offset, length);
+            } else if (slots[row] < 0 || !rows.hasKey(slots[row], key, bytes, offset, length)) {
+                slots[row] = insert(key, bytes, offset, length);
+            }
         }
-        for (int row = from; row < to; row++) {
-            scratch[row] = Math.max(0, buckets.likelySlot(source.get(row, 0), scratch[row]));
+    }
+
+    /** Returns a key's slot, given what a probe for it has just found. */
+    private int insert(int found, long key, byte[] bytes, int offset, int length) {
+        if (found >= 0) {
+            return found;
         }
-        for (int row = from; row < to; row++) {
-            scratch[row] = rows.touch(scratch[row]);
+        int slot = rows.add(key, bytes, offset, length);
+        buckets.addAt(~found, key);
+        if (slot >= nextStepAt) {
+            catchUp();
         }
+        return slot;
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.windlass.engine.state;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
+import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageArray;
@@ -13,10 +14,11 @@ import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link Archive} as small packed blocks in a {@link PageLog}. No block holds rows of two passes. The journal gets the same blocks. */
 final class PagedArchive implements Archive, Part {
-    /** Reading one row decodes its whole block. With pages of 64 KiB, a block has 256 rows. */
+    /** Reading one row copies its whole block. With pages of 64 KiB, a block has 256 rows. */
     private static final int PAGE_BYTES_PER_BLOCK_ROW = 256;
 
     private static final int MIN_BLOCK_ROWS = 4;
@@ -30,11 +32,10 @@ final class PagedArchive implements Archive, Part {
     private final PageArray blocks;
     private final int blockRows;
     private final Marks marks = new Marks();
-    private final RowCache cache;
-    private long window = CarriedState.NO_WINDOW;
     private int blockCount;
     private int size;
     private int carriedSize;
+    private @Nullable BlockCursor cursor;
 
     /** What there was when the last pass began or was undone. Queries beside a pass look no further. */
     private Extent settled = new Extent(0, 0);
@@ -48,16 +49,12 @@ final class PagedArchive implements Archive, Part {
         this.spec = spec;
         this.log = log;
         this.blocks = new PageArray(pool);
-        this.cache = new RowCache(pool, spec.width());
         this.blockRows = Math.max(MIN_BLOCK_ROWS, pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ROW);
     }
 
     @Override
     public void begin(Version version) {
-        if (version.window() != window) {
-            cache.close();
-            window = version.window();
-        }
+        cursor = null;
         carriedSize = size;
         settled = extent();
         marks.begin(version, size);
@@ -74,30 +71,13 @@ final class PagedArchive implements Archive, Part {
     }
 
     @Override
-    public void appendCached(Rows rows) {
-        int first = size;
-        append(rows);
-        cache.add(first, rows);
+    public long get(int row, int field) {
+        return cursor().get(row, field);
     }
 
     @Override
-    public Rows gather(int[] rows) {
-        Rows result = new Rows(spec.width(), rows.length);
-        Rows block = new Rows(spec.width());
-        int firstOfBlock = 0;
-        for (int row : rows) {
-            if (cache.has(row)) {
-                cache.copy(row, result);
-                continue;
-            }
-            if (row < firstOfBlock || row - firstOfBlock >= block.size()) {
-                int number = blocksBefore(Objects.checkIndex(row, size) + 1, blockCount) - 1;
-                firstOfBlock = (int) field(number, FIRST_ROW);
-                block = unpack(number, extent());
-            }
-            result.addCopy(block, row - firstOfBlock);
-        }
-        return result;
+    public void appendBytesTo(int row, Rows out) {
+        cursor().appendBytesTo(row, out);
     }
 
     @Override
@@ -115,7 +95,7 @@ final class PagedArchive implements Archive, Part {
         Rows result = new Rows(spec.width(), to - from);
         for (int block = blocksBefore(from + 1, within.blocks()) - 1; result.size() < to - from; block++) {
             int firstRow = (int) field(block, FIRST_ROW);
-            Rows rows = unpack(block, within);
+            Rows rows = Rows.readFrom(bytesOf(block, within));
             result.addRange(rows, Math.max(0, from - firstRow), Math.min(rows.size(), to - firstRow));
         }
         return result;
@@ -160,7 +140,7 @@ final class PagedArchive implements Archive, Part {
         blockCount = keptBlocks;
         size = newSize;
         settled = extent();
-        cache.truncate(newSize);
+        cursor = null;
         marks.dropAfter(version);
     }
 
@@ -182,6 +162,7 @@ final class PagedArchive implements Archive, Part {
     ArchiveView asOf(long window) {
         int visibleSize = sizeAt(Version.endOf(window));
         Extent within = marks.hasAfter(Version.endOf(window)) ? settled : extent();
+        BlockCursor rows = new BlockCursor(row -> open(Objects.checkIndex(row, visibleSize), within));
         return new ArchiveView() {
             @Override
             public int size() {
@@ -192,6 +173,16 @@ final class PagedArchive implements Archive, Part {
             public Rows read(int from, int to) {
                 Objects.checkFromToIndex(from, to, visibleSize);
                 return PagedArchive.this.read(from, to, within);
+            }
+
+            @Override
+            public long get(int row, int field) {
+                return rows.get(row, field);
+            }
+
+            @Override
+            public void appendBytesTo(int row, Rows out) {
+                rows.appendBytesTo(row, out);
             }
         };
     }
@@ -223,7 +214,6 @@ final class PagedArchive implements Archive, Part {
 
     @Override
     public void close() {
-        cache.close();
         blocks.close();
         log.close();
     }
@@ -251,10 +241,24 @@ final class PagedArchive implements Archive, Part {
         return new Extent(blockCount, log.end());
     }
 
-    private Rows unpack(int block, Extent within) {
+    private BlockCursor cursor() {
+        if (cursor == null) {
+            cursor = new BlockCursor(row -> open(Objects.checkIndex(row, size), extent()));
+        }
+        return cursor;
+    }
+
+    private BlockCursor.Block open(int row, Extent within) {
+        int block = blocksBefore(row + 1, within.blocks()) - 1;
+        int firstRow = (int) field(block, FIRST_ROW);
+        RowView rows = Rows.viewOf(bytesOf(block, within));
+        return new BlockCursor.Block(firstRow, firstRow + rows.size(), rows);
+    }
+
+    private ByteBuffer bytesOf(int block, Extent within) {
         long offset = offsetOf(block, within);
         byte[] packed = log.getBytes(offset, (int) (offsetOf(block + 1, within) - offset));
-        return Rows.readFrom(ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN));
+        return ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private int sizeAt(Version version) {

@@ -1,13 +1,20 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.api.RowPacking;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
 /** A table's rows in pages: their fields, and the text of their keys. Other threads may read earlier rows while one adds more. */
 final class PagedRows implements AutoCloseable {
     private final int width;
+
+    /** If there are any, a row is two longs: its key, and the word for its values. */
+    private final @Nullable PackedValues packed;
+
+    private final int longsPerRow;
     private final PageArray fields;
     private final PageArray text;
 
@@ -18,8 +25,14 @@ final class PagedRows implements AutoCloseable {
     private int endCount;
     private int textBytes;
 
-    PagedRows(PagePool pool, int width) {
+    /** Only keeps the compiler from dropping loads. */
+    @SuppressWarnings("unused")
+    private long prefetched;
+
+    PagedRows(PagePool pool, int width, @Nullable RowPacking packing) {
         this.width = width;
+        this.packed = packing == null ? null : new PackedValues(pool, packing);
+        this.longsPerRow = packing == null ? width : 2;
         this.fields = new PageArray(pool);
         this.text = new PageArray(pool);
         this.textEnds = new PageArray(pool);
@@ -38,20 +51,53 @@ final class PagedRows implements AutoCloseable {
         return (long) size * width * Long.BYTES + textBytes;
     }
 
+    long key(int slot) {
+        return fields.getLong((long) slot * longsPerRow);
+    }
+
     long get(int slot, int field) {
-        return fields.getLong((long) slot * width + field);
+        return packed == null || field == 0
+                ? fields.getLong((long) slot * longsPerRow + field)
+                : packed.get(word(slot), field);
     }
 
     void set(int slot, int field, long value) {
-        fields.setLong((long) slot * width + field, value);
+        if (packed == null) {
+            fields.setLong((long) slot * longsPerRow + field, value);
+        } else {
+            setPair(slot, 1, field == 1 ? value : get(slot, 1), field == 1 ? get(slot, 2) : value);
+        }
+    }
+
+    void setPair(int slot, int field, long value, long nextValue) {
+        if (packed == null) {
+            set(slot, field, value);
+            set(slot, field + 1, nextValue);
+            return;
+        }
+        long old = word(slot);
+        fields.setLong(2L * slot + 1, packed.wordFor(value, nextValue));
+        packed.free(old);
+    }
+
+    /** Gives a row all the values of another. */
+    void setValues(int slot, Rows source, int row) {
+        int field = 1;
+        for (; field + 1 < width; field += 2) {
+            setPair(slot, field, source.get(row, field), source.get(row, field + 1));
+        }
+        if (field < width) {
+            set(slot, field, source.get(row, field));
+        }
     }
 
     /** Adds a row that has a key and is otherwise zeros, and returns its slot. If it throws, it has added nothing. */
     int add(long key, byte[] bytes, int offset, int length) {
-        fields.reserve((size + 1L) * width * Long.BYTES);
-        set(size, 0, key);
-        for (int field = 1; field < width; field++) {
-            set(size, field, 0);
+        long start = (long) size * longsPerRow;
+        fields.reserve((start + longsPerRow) * Long.BYTES);
+        fields.setLong(start, key);
+        for (int field = 1; field < longsPerRow; field++) {
+            fields.setLong(start + field, 0);
         }
         if (length > 0) {
             addText(bytes, offset, length);
@@ -60,31 +106,41 @@ final class PagedRows implements AutoCloseable {
     }
 
     void addAll(Rows source) {
-        if (!source.hasBytes() && source.width() == width) {
-            fields.reserve(((long) size + source.size()) * width * Long.BYTES);
-            fields.setLongs((long) size * width, source);
-            size += source.size();
-            return;
-        }
         for (int row = 0; row < source.size(); row++) {
             int slot = add(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
-            for (int field = 1; field < width; field++) {
-                set(slot, field, source.get(row, field));
-            }
+            setValues(slot, source, row);
         }
     }
 
     boolean hasKey(int slot, long key, byte[] bytes, int offset, int length) {
-        if (get(slot, 0) != key || textLength(slot) != length) {
+        if (key(slot) != key || textLength(slot) != length) {
             return false;
         }
         return length == 0 || text.matches(textOffset(slot), bytes, offset, length);
     }
 
-    /** Loads all that {@link #hasKey} would, and returns a value that depends on it. */
-    int touch(int slot) {
-        int fieldBits = (int) (get(slot, 0) + get(slot, width - 1));
-        return textBytes == 0 ? fieldBits : fieldBits + text.getByte(Math.min(textOffset(slot), textBytes - 1));
+    /** Loads some rows, in loops where no load decides a branch. So their cache misses overlap. Negative slots are passed over. */
+    void prefetch(int[] slots, int from, int to) {
+        long sum = 0;
+        for (int index = from; index < to; index++) {
+            sum += fields.getLong((atLeastZero(slots[index]) + 1L) * longsPerRow - 1);
+        }
+        for (int index = from; packed != null && index < to; index++) {
+            sum += packed.touch(word(atLeastZero(slots[index])));
+        }
+        prefetched = sum;
+    }
+
+    /** Does the same for the rest of the rows' keys. */
+    void prefetchKeys(int[] slots, int from, int to) {
+        long sum = 0;
+        for (int index = from; packed == null && index < to; index++) {
+            sum += key(atLeastZero(slots[index]));
+        }
+        for (int index = from; textBytes > 0 && index < to; index++) {
+            sum += text.getByte(Math.min(textOffset(atLeastZero(slots[index])), textBytes - 1));
+        }
+        prefetched = sum;
     }
 
     int textOffset(int slot) {
@@ -101,6 +157,9 @@ final class PagedRows implements AutoCloseable {
 
     /** Drops all but the first rows, and keeps the pages for those that will take their place. */
     void truncate(int newSize) {
+        for (int slot = newSize; packed != null && slot < size; slot++) {
+            setPair(slot, 1, 0, 0);
+        }
         textBytes = textOffset(newSize);
         endCount = Math.min(endCount, newSize);
         size = newSize;
@@ -111,6 +170,17 @@ final class PagedRows implements AutoCloseable {
         fields.close();
         text.close();
         textEnds.close();
+        if (packed != null) {
+            packed.close();
+        }
+    }
+
+    private long word(int slot) {
+        return fields.getLong(2L * slot + 1);
+    }
+
+    private static int atLeastZero(int slot) {
+        return slot & ~(slot >> (Integer.SIZE - 1));
     }
 
     private void addText(byte[] bytes, int offset, int length) {

@@ -8,12 +8,13 @@ import dev.windlass.engine.page.PagePool;
 import java.lang.invoke.VarHandle;
 
 /**
- * The values that a table's rows used to have. Entries are numbered for ever, and each row's are chained, newest first.
+ * The values that a table's rows used to have. Entries are numbered for ever. Few rows ever change, so 16 neighbours, a <em>block</em>, share
+ * one chain of entries, newest first.
  *
- * <p>An entry is as wide as a row. In place of the key it holds the slot, and how far back the row's previous entry is.
+ * <p>An entry is as wide as a row. In place of the key it holds the slot, and how far back the block's previous entry is.
  * A chain may lead to entries that have been dropped, but nobody follows it that far.
  *
- * <p>Other threads may call {@link #valueAt} while the writer adds entries. The writer stores an entry, then the row's head, and then the
+ * <p>Other threads may use a {@link Reader} while the writer adds entries. The writer stores an entry, then the block's head, and then the
  * row's new value. A reader loads them in the opposite order, so if it has seen the new value it also finds the old one.
  */
 final class UndoLog implements AutoCloseable {
@@ -22,11 +23,17 @@ final class UndoLog implements AutoCloseable {
 
     private static final long MAX_DISTANCE = 0xffff_ffffL;
 
+    private static final int BLOCK_ROWS = 16;
+    private static final long BLOCK_MASK = (1 << BLOCK_ROWS) - 1;
+
     private final PagedRows rows;
     private final int width;
     private final PageLog entries;
 
-    /** Each row's newest entry, counted from {@link #base} as 1, or else 0. */
+    /**
+     * A long for each block. The upper half is its newest entry, counted from {@link #base} as 1, or else 0. Below that are a bit for each row that
+     * has an entry of the same pass as that one, and a bit for each row that may have any entry.
+     */
     private final PageArray heads;
 
     private final long[] draft;
@@ -49,53 +56,50 @@ final class UndoLog implements AutoCloseable {
         return size;
     }
 
-    /** Returns a row's newest entry, or a negative number. */
-    long head(int slot) {
-        int head = heads.getIntOrZero(slot);
-        return head == 0 ? NO_ENTRY : base + Integer.toUnsignedLong(head) - 1;
-    }
-
-    long previous(long entry) {
-        long distance = entries.getLong(entry * width) & MAX_DISTANCE;
-        return distance == 0 ? NO_ENTRY : entry - distance;
+    /** Loads the heads of some rows, and returns a value that depends on them. */
+    long touch(int[] slots, int from, int to) {
+        long sum = 0;
+        for (int index = from; index < to; index++) {
+            sum += heads.getLongOrZero(slots[index] / BLOCK_ROWS);
+        }
+        return sum;
     }
 
     int slotOf(long entry) {
         return (int) (entries.getLong(entry * width) >>> Integer.SIZE);
     }
 
-    /** Logs a row's present values. A job's stack may overflow in any call here, so the entry is whole or absent. */
-    void add(int slot) {
+    /**
+     * Logs a row's present values, unless it has an entry of the pass that began when the log had that size. A job's stack may overflow in any call
+     * here, so the entry is whole or absent.
+     */
+    void addOnce(int slot, long passStart) {
+        long head = heads.getLongOrZero(slot / BLOCK_ROWS);
+        long newest = newestIn(head);
+        long inPass = newest >= passStart ? (head >>> BLOCK_ROWS) & BLOCK_MASK : 0;
+        if ((inPass & bitOf(slot)) != 0) {
+            return;
+        }
         if (size - base >= MAX_DISTANCE) {
             throw new IllegalStateException(
                     "The kept windows hold at most 2^32 old values of a table in each partition");
         }
-        heads.reserve((slot + 1L) * Integer.BYTES);
-        long head = head(slot);
-        draft[0] = ((long) slot << Integer.SIZE) | (head == NO_ENTRY ? 0 : size - head);
+        heads.reserve((slot / BLOCK_ROWS + 1L) * Long.BYTES);
+        draft[0] = ((long) slot << Integer.SIZE) | (newest == NO_ENTRY ? 0 : size - newest);
         for (int field = 1; field < width; field++) {
             draft[field] = rows.get(slot, field);
         }
+        long newHead = headOf(size, head | bitOf(slot)) | (inPass | bitOf(slot)) << BLOCK_ROWS;
         entries.append(draft);
         VarHandle.releaseFence();
-        heads.setInt(slot, headFor(size++));
+        size++;
+        heads.setLong(slot / BLOCK_ROWS, newHead);
         VarHandle.releaseFence();
     }
 
-    /** Returns a field as it was when the log had that size. */
-    long valueAt(long logSize, int slot, int field) {
-        long newest = rows.get(slot, field);
-        VarHandle.acquireFence();
-        if (size == logSize) {
-            return newest;
-        }
-        long entry = head(slot);
-        VarHandle.acquireFence();
-        long oldest = NO_ENTRY;
-        for (; entry >= logSize; entry = previous(entry)) {
-            oldest = entry;
-        }
-        return oldest == NO_ENTRY ? newest : entries.getLong(oldest * width + field);
+    /** Returns a reader of the values that rows had when the log had that size. */
+    Reader readerAt(long logSize) {
+        return new Reader(logSize);
     }
 
     boolean hasInMemoryFrom(long entry) {
@@ -104,12 +108,15 @@ final class UndoLog implements AutoCloseable {
 
     /** Gives the rows the values that they had when the log had that size. */
     void rollBackTo(long logSize) {
+        Rows values = new Rows(width);
+        values.add();
         for (long entry = size - 1; entry >= logSize; entry--) {
             int slot = slotOf(entry);
             for (int field = 1; field < width; field++) {
-                rows.set(slot, field, entries.getLong(entry * width + field));
+                values.set(0, field, entries.getLong(entry * width + field));
             }
-            heads.setInt(slot, headFor(previous(entry)));
+            rows.setValues(slot, values, 0);
+            heads.setLong(slot / BLOCK_ROWS, headOf(previous(entry), heads.getLong(slot / BLOCK_ROWS)));
         }
         entries.truncate(logSize * width * Long.BYTES);
         size = logSize;
@@ -117,10 +124,12 @@ final class UndoLog implements AutoCloseable {
 
     /** Frees the entries before the given one. Now and then it counts the heads afresh, so that they fit in an int. */
     void dropBefore(long entry) {
-        long headCount = heads.capacityBytes() / Integer.BYTES;
-        if (entry - base > headCount) {
-            for (int slot = 0; slot < headCount; slot++) {
-                heads.setInt(slot, (int) Math.max(0, head(slot) - entry + 1));
+        long blocks = heads.capacityBytes() / Long.BYTES;
+        if (entry - base > blocks) {
+            long dropped = (entry - base) << Integer.SIZE;
+            for (int block = 0; block < blocks; block++) {
+                long head = heads.getLong(block);
+                heads.setLong(block, newestIn(head) < entry ? 0 : head - dropped);
             }
             base = entry;
         }
@@ -133,15 +142,16 @@ final class UndoLog implements AutoCloseable {
 
     /** Adds the log to an image, as it was when it had that size. Nothing may be dropped until the image is written. */
     Outline save(long logSize, int rowCount, ImageFile.Draft image) {
-        image.addRows(rowCount, (from, to) -> {
+        image.addRows(Math.ceilDiv(rowCount, BLOCK_ROWS), (from, to) -> {
             Rows changed = new Rows(2);
-            for (int slot = from; slot < to; slot++) {
-                long entry = head(slot);
+            for (int block = from; block < to; block++) {
+                long head = heads.getLongOrZero(block);
+                long entry = newestIn(head);
                 while (entry >= logSize) {
                     entry = previous(entry);
                 }
-                if (headFor(entry) != 0) {
-                    changed.add(slot, headFor(entry));
+                if (headOf(entry, head) != 0) {
+                    changed.add(block, headOf(entry, head));
                 }
             }
             return changed;
@@ -152,10 +162,10 @@ final class UndoLog implements AutoCloseable {
     /** Comes after the rows have been loaded. */
     void load(Outline outline, ImageFile.Reader image) {
         base = outline.base();
-        image.nextRows(rows.size(), changed -> {
+        image.nextRows(Math.ceilDiv(rows.size(), BLOCK_ROWS), changed -> {
             for (int row = 0; row < changed.size(); row++) {
-                heads.reserve((changed.get(row, 0) + 1) * Integer.BYTES);
-                heads.setInt(changed.get(row, 0), (int) changed.get(row, 1));
+                heads.reserve((changed.get(row, 0) + 1) * Long.BYTES);
+                heads.setLong(changed.get(row, 0), changed.get(row, 1));
             }
         });
         entries.load(outline.entries(), image);
@@ -168,7 +178,68 @@ final class UndoLog implements AutoCloseable {
         entries.close();
     }
 
-    private int headFor(long entry) {
-        return (int) Math.max(0, entry - base + 1);
+    private long newestIn(long head) {
+        return head >>> Integer.SIZE == 0 ? NO_ENTRY : base + (head >>> Integer.SIZE) - 1;
+    }
+
+    /** Returns a head with that newest entry, which keeps from another only the rows that may have entries. */
+    private long headOf(long newest, long head) {
+        return newest < base ? 0 : (newest - base + 1) << Integer.SIZE | (head & BLOCK_MASK);
+    }
+
+    private long previous(long entry) {
+        return previous(entry, entries.getLong(entry * width));
+    }
+
+    private static long previous(long entry, long link) {
+        return (link & MAX_DISTANCE) == 0 ? NO_ENTRY : entry - (link & MAX_DISTANCE);
+    }
+
+    private static long bitOf(int slot) {
+        return 1L << (slot & (BLOCK_ROWS - 1));
+    }
+
+    /** Keeps what it has found in the last block's chain, so that a scan follows each chain once. It is for one thread, until the next rollback. */
+    final class Reader {
+        private final long logSize;
+        private long[] oldValues = {};
+        private long chainStart = NO_ENTRY;
+
+        /** A bit for each row of that block that has {@link #oldValues}. */
+        private long found;
+
+        private Reader(long logSize) {
+            this.logSize = logSize;
+        }
+
+        long get(int slot, int field) {
+            long newest = rows.get(slot, field);
+            VarHandle.acquireFence();
+            long head = size == logSize ? 0 : heads.getLongOrZero(slot / BLOCK_ROWS);
+            if ((head & bitOf(slot)) == 0 || newestIn(head) < logSize) {
+                return newest;
+            }
+            VarHandle.acquireFence();
+            if (newestIn(head) != chainStart) {
+                follow(newestIn(head));
+            }
+            return (found & bitOf(slot)) == 0 ? newest : oldValues[slot % BLOCK_ROWS * width + field];
+        }
+
+        private void follow(long start) {
+            chainStart = NO_ENTRY;
+            found = 0;
+            if (oldValues.length == 0) {
+                oldValues = new long[BLOCK_ROWS * width];
+            }
+            for (long entry = start; entry >= logSize; entry = previous(entry)) {
+                int slot = slotOf(entry);
+                found |= bitOf(slot);
+                for (int field = 1; field < width; field++) {
+                    oldValues[slot % BLOCK_ROWS * width + field] = entries.getLong(entry * width + field);
+                }
+            }
+            chainStart = start;
+        }
     }
 }

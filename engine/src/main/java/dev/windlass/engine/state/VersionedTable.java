@@ -1,14 +1,15 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
-import java.util.stream.LongStream;
 
 /**
  * A {@link Table} that holds its newest values in place, and an undo log of the values that they replaced.
@@ -32,6 +33,11 @@ final class VersionedTable extends TableKeys implements Table, Part {
     private final Marks undoMarks = new Marks();
     private int carriedSize;
     private long carriedUndoSize;
+
+    /** Only keeps the compiler from dropping loads. */
+    @SuppressWarnings("unused")
+    private long prefetched;
+
     private Version finished = Version.EMPTY;
 
     /** What an image says of a table, beside its pages. */
@@ -68,10 +74,20 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     @Override
     public void set(int slot, int field, long value) {
-        if (slot < carriedSize && undoLog.head(slot) < carriedUndoSize) {
-            undoLog.add(slot);
-        }
+        logOldValues(slot);
         rows.set(slot, field, value);
+    }
+
+    @Override
+    public void setPair(int slot, int field, long value, long nextValue) {
+        logOldValues(slot);
+        rows.setPair(slot, field, value, nextValue);
+    }
+
+    @Override
+    public void prefetch(int[] slots, int from, int to) {
+        prefetched = undoLog.touch(slots, from, to);
+        rows.prefetch(slots, from, to);
     }
 
     @Override
@@ -100,13 +116,13 @@ final class VersionedTable extends TableKeys implements Table, Part {
             return Optional.empty();
         }
         Rows added = copyOf(this, carriedSize, rows.size());
-        Rows updated = new Rows(width(), Math.toIntExact(undoLog.size() - carriedUndoSize));
-        for (long entry = carriedUndoSize; entry < undoLog.size(); entry++) {
-            int slot = undoLog.slotOf(entry);
-            int row = updated.add(slot);
-            for (int field = 1; field < width(); field++) {
-                updated.set(row, field, rows.get(slot, field));
-            }
+        int[] slots = new int[Math.toIntExact(undoLog.size() - carriedUndoSize)];
+        Arrays.setAll(slots, index -> undoLog.slotOf(carriedUndoSize + index));
+        Rows updated = new Rows(width(), slots.length);
+        for (int from = 0; from < slots.length; from += Buckets.PREFETCH_ROWS) {
+            int to = Math.min(from + Buckets.PREFETCH_ROWS, slots.length);
+            rows.prefetch(slots, from, to);
+            addValues(slots, from, to, updated);
         }
         return Optional.of(new WindowChanges.TableChanges(name, added, updated));
     }
@@ -115,18 +131,14 @@ final class VersionedTable extends TableKeys implements Table, Part {
     void apply(WindowChanges.TableChanges changes) {
         rows.addAll(changes.added());
         Rows updated = changes.updated();
-        long[] prefetched = new long[Buckets.PREFETCH_ROWS];
-        for (int from = 0; from < updated.size(); from += prefetched.length) {
-            int to = Math.min(from + prefetched.length, updated.size());
-            for (int row = from; row < to; row++) {
-                int slot = (int) updated.get(row, 0);
-                prefetched[row - from] = rows.get(slot, width() - 1) + undoLog.head(slot);
+        int[] slots = new int[updated.size()];
+        Arrays.setAll(slots, row -> (int) updated.get(row, 0));
+        for (int row = 0; row < slots.length; row++) {
+            if (row % Buckets.PREFETCH_ROWS == 0) {
+                prefetch(slots, row, Math.min(row + Buckets.PREFETCH_ROWS, slots.length));
             }
-            for (int row = from; row < to; row++) {
-                for (int field = 1; field < width(); field++) {
-                    set((int) updated.get(row, 0), field, updated.get(row, field));
-                }
-            }
+            logOldValues(slots[row]);
+            rows.setValues(slots[row], updated, row);
         }
     }
 
@@ -166,16 +178,23 @@ final class VersionedTable extends TableKeys implements Table, Part {
         Version before = Version.endOf(window - 1);
         long from = undoSizeAt(before);
         int sizeBefore = sizeAt(before);
-        return LongStream.range(from, undoSizeAt(Version.endOf(window)))
-                .filter(entry -> undoLog.previous(entry) < from && undoLog.slotOf(entry) < sizeBefore)
-                .mapToInt(undoLog::slotOf)
-                .toArray();
+        long to = undoSizeAt(Version.endOf(window));
+        KeyedRows changed = new KeyedRows(1);
+        for (long entry = from; entry < to; entry++) {
+            int slot = undoLog.slotOf(entry);
+            if (slot < sizeBefore) {
+                changed.insert(slot);
+            }
+        }
+        int[] slots = new int[changed.size()];
+        Arrays.setAll(slots, index -> (int) changed.get(index, 0));
+        return slots;
     }
 
-    /** Returns the table as a window left it. The view may be used beside a later pass, until the table is next reshaped. */
+    /** Returns the table as a window left it. One thread may use the view, also beside a later pass, until the table is next reshaped. */
     TableView asOf(long window) {
         int size = sizeAt(Version.endOf(window));
-        long undoSize = undoSizeAt(Version.endOf(window));
+        UndoLog.Reader values = undoLog.readerAt(undoSizeAt(Version.endOf(window)));
         return new TableKeys(rows, index) {
             @Override
             public int size() {
@@ -184,7 +203,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
             @Override
             public long get(int slot, int field) {
-                return field == 0 ? rows.get(slot, 0) : undoLog.valueAt(undoSize, slot, field);
+                return field == 0 ? rows.get(slot, 0) : values.get(slot, field);
             }
 
             @Override
@@ -206,7 +225,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         for (int from = 0; from < view.size(); ) {
             int start = from;
             int end = pieceEnd(start, Math.min(view.size(), start + image.pieceRows()), image.pieceRows());
-            image.add(() -> copyOf(view, start, end));
+            image.add(() -> copyOf(asOf(window), start, end));
             from = end;
         }
         return new Outline(
@@ -239,6 +258,22 @@ final class VersionedTable extends TableKeys implements Table, Part {
             copy.addCopy(table, slot);
         }
         return copy;
+    }
+
+    private void logOldValues(int slot) {
+        if (slot < carriedSize) {
+            undoLog.addOnce(slot, carriedUndoSize);
+        }
+    }
+
+    /** Adds the rows in some slots to others, each with its slot in place of its key. */
+    private void addValues(int[] slots, int from, int to, Rows out) {
+        for (int index = from; index < to; index++) {
+            int row = out.add(slots[index]);
+            for (int field = 1; field < width(); field++) {
+                out.set(row, field, rows.get(slots[index], field));
+            }
+        }
     }
 
     /** Long keys make for fewer rows in a piece. */

@@ -107,7 +107,7 @@ final class WindowTables implements Part {
         }
         PageLog oldValues = new PageLog(pool, Folder.NONE, "", _ -> {});
         VersionedTable created =
-                new VersionedTable(storedName, new PagedRows(pool, width), partition, pool, oldValues, noQueries);
+                new VersionedTable(storedName, new PagedRows(pool, width, null), partition, pool, oldValues, noQueries);
         int last = Math.min(MAX_EXPECTED_ROWS, lastSizes.getOrDefault(storedName, 0));
         created.index.expect(last + last / 4);
         created.begin(current);

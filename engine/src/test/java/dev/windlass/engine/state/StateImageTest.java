@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An image holds exactly the published windows, whatever happens to the state while it is written. */
 class StateImageTest {
-    private static final TableSpec TABLE = new TableSpec("table", 3);
+    private static final TableSpec TABLE = new TableSpec("table", 3).packedBy(_ -> new SmallValues());
     private static final ArchiveSpec ARCHIVE = new ArchiveSpec("archive", 1);
     private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(TABLE, ARCHIVE));
     private static final int KEYS = 1_500;

@@ -61,7 +61,9 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
         RandomGenerator random = world.random();
         if (world.chance(0.3)) {
             var components = new Components(world.pick(List.of(ComponentsJob.values())), world.pick(List.of(30, 300)));
-            return components.job() == ComponentsJob.CONTRACTION ? new JoiningLinks(components) : components;
+            return components.job() == ComponentsJob.CONTRACTION
+                    ? new JoiningLinks(components, world.pick(List.of(0, 4, 12, 16_384)))
+                    : components;
         }
         if (world.chance(0.25)) {
             boolean storesMarks = world.chance(0.6);

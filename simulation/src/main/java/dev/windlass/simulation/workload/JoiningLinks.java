@@ -20,18 +20,22 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Contraction's {@link Components}, and also the links in one path and in one ring's history, against Kruskal's algorithm. */
-public record JoiningLinks(Components components) implements Workload {
+/**
+ * Contraction's {@link Components}, and also the links in one path and in one ring's history, against Kruskal's algorithm.
+ *
+ * @param remainderEdges see {@link Contraction#withRemainder}. With the job's own bound, every simulated pass would go to the solver whole.
+ */
+public record JoiningLinks(Components components, int remainderEdges) implements Workload {
     private static final AccountId FROM = AccountId.of(1);
     private static final AccountId TO = AccountId.of(2);
 
-    public JoiningLinks(int accounts) {
-        this(new Components(ComponentsJob.CONTRACTION, accounts));
+    public JoiningLinks(int accounts, int remainderEdges) {
+        this(new Components(ComponentsJob.CONTRACTION, accounts), remainderEdges);
     }
 
     @Override
     public JobPlan plan() {
-        return components.plan();
+        return JobPlan.of(Contraction.withRemainder(remainderEdges), Map.of());
     }
 
     @Override

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Paths and histories stay those of Kruskal's algorithm when later passes bring earlier links and nodes fail between them. */
 class JoiningLinksTest {
@@ -16,10 +16,13 @@ class JoiningLinksTest {
     private static final int LINKS_IN_A_PASS = 60;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void aNewOwnerReplacesTheHooksOfEarlierPasses(long seed) {
+    @CsvSource({
+        "1,16384", "2,16384", "3,16384", "4,16384", "5,16384", "6,16384", "7,0", "8,0", "9,24", "10,24", "11,80",
+        "12,80"
+    })
+    void aNewOwnerReplacesTheHooksOfEarlierPasses(long seed, int remainderEdges) {
         Scenario s = new Scenario(seed);
-        s.workload = new JoiningLinks(200);
+        s.workload = new JoiningLinks(200, remainderEdges);
         s.tuning = s.tuning.withPassRecordsPerNode(1).withCutEverySupersteps(seed % 2 == 0 ? 2 : 1_000);
         List<Integer> passes = new ArrayList<>();
         s.probe.superstep = (place, _) -> passes.add(place.pass());

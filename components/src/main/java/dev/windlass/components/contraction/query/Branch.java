@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
@@ -8,7 +9,6 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
-import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.MergeLog;
@@ -84,18 +84,18 @@ record Branch(Kind kind, long address, long members) {
     private static final class Opener {
         private final int partition;
         private final TableView accounts;
-        private final BlockReader groups;
+        private final ArchiveView groups;
         private final Joins hooks;
-        private final BlockReader formerRings;
+        private final ArchiveView formerRings;
         private final Rows answer = new Rows(NUMBER + 1);
         private long number;
 
         private Opener(PartitionView state) {
             partition = state.partition();
             accounts = state.table(Forest.ACCOUNTS);
-            groups = new BlockReader(state.archive(MergeLog.GROUPS));
+            groups = state.archive(MergeLog.GROUPS);
             hooks = new Joins(state);
-            formerRings = new BlockReader(state.archive(MergeLog.FORMER_RINGS));
+            formerRings = state.archive(MergeLog.FORMER_RINGS);
         }
 
         static Rows answer(Rows request, PartitionView state) {
@@ -131,16 +131,16 @@ record Branch(Kind kind, long address, long members) {
                     opened += Forest.number(membersAndPrevious);
                     row = Forest.reference(membersAndPrevious);
                 } else {
-                    opened += addFormerRing(hooks.slot(row++));
+                    opened += addFormerRing(row++);
                 }
             }
         }
 
         /** Adds an attached account and the groups that it had as a root, and returns the size that it had. */
-        private long addFormerRing(int slot) {
-            int formerRing = Forest.formerRing(accounts, slot);
+        private long addFormerRing(int hook) {
+            int formerRing = hooks.formerRing(hook);
             long state = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 1);
-            addRing(slot, Forest.sizeIn(state), Forest.reference(state));
+            addRing(hooks.slot(hook), Forest.sizeIn(state), Forest.reference(state));
             return Forest.sizeIn(state);
         }
 

@@ -2,14 +2,15 @@ package dev.windlass.components.contraction.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.query.Hook.StoredLink;
-import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Corrections;
+import dev.windlass.components.contraction.store.RowSearch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -56,7 +57,7 @@ final class EarliestLinks {
     }
 
     private static Rows corrections(Rows request, PartitionView state) {
-        BlockReader archive = new BlockReader(state.archive(Corrections.LINKS));
+        ArchiveView archive = state.archive(Corrections.LINKS);
         Rows answer = new Rows(ANSWER_NUMBER + 1);
         for (int row = 0; row < request.size(); row++) {
             addCorrections(archive, request, row, answer);
@@ -65,20 +66,24 @@ final class EarliestLinks {
     }
 
     /** Searches each pass of the window that has any corrections here. */
-    private static void addCorrections(BlockReader archive, Rows request, int asked, Rows answer) {
+    private static void addCorrections(ArchiveView archive, Rows request, int asked, Rows answer) {
         long key = request.get(asked, 0);
         long window = request.get(asked, 1);
-        int row = archive.firstMatch(0, archive.size(), other -> archive.get(other, Corrections.WINDOW) >= window);
-        int end = archive.firstMatchNear(row, other -> archive.get(other, Corrections.WINDOW) > window);
+        int row = RowSearch.firstMatch(0, archive.size(), other -> archive.get(other, Corrections.WINDOW) >= window);
+        int end =
+                RowSearch.firstMatchNear(row, archive.size(), other -> archive.get(other, Corrections.WINDOW) > window);
         for (int pass = 0; row < end; pass++) {
             pass = Math.max(pass, Corrections.pass(archive.get(row, Corrections.ORDER)));
             long order = Corrections.order(pass, key);
-            row = archive.firstMatch(row, end, other -> archive.get(other, Corrections.ORDER) >= order);
+            row = RowSearch.firstMatch(row, end, other -> archive.get(other, Corrections.ORDER) >= order);
             for (; row < end && archive.get(row, Corrections.ORDER) == order; row++) {
                 long src = archive.get(row, Corrections.SRC);
                 long dst = archive.get(row, Corrections.DST);
                 if (Corrections.isSamePair(request.get(asked, 2), request.get(asked, 3), src, dst)) {
-                    answer.set(archive.copy(row, answer), ANSWER_NUMBER, request.get(asked, REQUEST_NUMBER));
+                    answer.set(
+                            answer.addCopy(archive.read(row, row + 1), 0),
+                            ANSWER_NUMBER,
+                            request.get(asked, REQUEST_NUMBER));
                 }
             }
         }

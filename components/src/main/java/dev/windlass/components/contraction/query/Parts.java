@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
@@ -9,7 +10,6 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.common.Root;
-import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.MergeLog;
@@ -98,7 +98,7 @@ final class Parts {
     }
 
     /** Adds a row with the label that an account had as a former ring, or alone if that is none. Returns the ring's state. */
-    static long addLabel(PartitionView state, int slot, BlockReader formerRings, int formerRing, Rows out) {
+    static long addLabel(PartitionView state, int slot, ArchiveView formerRings, int formerRing, Rows out) {
         long value = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 0);
         long ringState = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 1);
         Forest.addLabel(
@@ -135,12 +135,12 @@ final class Parts {
 
     private static Rows parts(Rows request, PartitionView state) {
         TableView accounts = state.table(Forest.ACCOUNTS);
-        BlockReader formerRings = new BlockReader(state.archive(MergeLog.FORMER_RINGS));
+        ArchiveView formerRings = state.archive(MergeLog.FORMER_RINGS);
         Joins joins = new Joins(state);
         Rows answer = new Rows(ADDRESS + 1);
         for (int row = 0; row < request.size(); row++) {
             int slot = Keys.addressIndex(request.get(row, 0));
-            int formerRing = Forest.formerRing(accounts, slot);
+            int formerRing = joins.formerRing(Forest.hook(accounts, slot));
             long whenAttached = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 1);
             int before = MergeLog.hadGrown(whenAttached) ? formerRing + 1 : formerRing;
             long stateBefore = addLabel(state, slot, formerRings, before, answer);

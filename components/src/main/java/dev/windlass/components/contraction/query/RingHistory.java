@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
@@ -10,10 +11,10 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.Root;
 import dev.windlass.components.contraction.query.Parts.Part;
-import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.contraction.store.RowSearch;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.RingReader.History;
@@ -154,8 +155,8 @@ final class RingHistory {
         int takeover = takeovers.find(slot);
         boolean hasTakenOver = takeover != KeyedRows.ABSENT;
         int ownPart = hasTakenOver ? (int) takeovers.get(takeover, MainParts.OWN_FORMER_RING) : Forest.NONE;
-        BlockReader formerRings = new BlockReader(state.archive(MergeLog.FORMER_RINGS));
-        BlockReader arrivals = new BlockReader(state.archive(Forest.ARRIVALS));
+        ArchiveView formerRings = state.archive(MergeLog.FORMER_RINGS);
+        ArchiveView arrivals = state.archive(Forest.ARRIVALS);
 
         Rows answer = new Rows(TAKEN_OVER + 1);
         long ownState = Parts.addLabel(state, slot, formerRings, ownPart, answer);
@@ -163,7 +164,7 @@ final class RingHistory {
         answer.set(
                 0,
                 ARRIVAL,
-                arrivals.get(arrivals.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > slot) - 1, 0));
+                arrivals.get(RowSearch.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > slot) - 1, 0));
         answer.set(0, TAKEN_OVER, hasTakenOver ? takeovers.get(takeover, MainParts.TAKEN_OVER) : NO_ADDRESS);
         return answer;
     }

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
@@ -7,7 +8,6 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
-import dev.windlass.components.contraction.store.BlockReader;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.link.AccountId;
@@ -33,7 +33,7 @@ final class TopRings {
     private final TableView accounts;
     private final TableView labelTexts;
     private final TableView sizes;
-    private final BlockReader entries;
+    private final ArchiveView entries;
     private final int firstEntryOfWindow;
     private final Rows answer = new Rows(3);
 
@@ -43,7 +43,7 @@ final class TopRings {
         accounts = state.table(Forest.ACCOUNTS);
         labelTexts = state.table(AccountLayout.LABEL_TEXTS);
         sizes = state.table(SizeIndex.SIZES);
-        entries = new BlockReader(state.archive(SizeIndex.ENTRIES));
+        entries = state.archive(SizeIndex.ENTRIES);
         firstEntryOfWindow = state.archiveBefore(SizeIndex.ENTRIES).size();
     }
 
@@ -92,7 +92,7 @@ final class TopRings {
     private Rows byGrowth() {
         PriorityQueue<Grown> top = new PriorityQueue<>(Comparator.comparingLong(Grown::growth));
         long threshold = 0;
-        for (int entry = firstEntryOfWindow; entries.has(entry); entry++) {
+        for (int entry = firstEntryOfWindow; entry < entries.size(); entry++) {
             long growth = entries.get(entry, 1);
             if (growth > threshold && entries.get(entry, 2) <= maxSize && isCurrent(entry)) {
                 top.add(new Grown(rootOf(entry), growth));

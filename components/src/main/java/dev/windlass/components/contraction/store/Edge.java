@@ -67,7 +67,24 @@ public final class Edge {
         return added;
     }
 
+    /** Gives an edge other ends, and then if it is to be {@code turned} makes its near side the far one. */
+    public static void setEnds(Rows edges, int row, long near, long far, boolean turned) {
+        // Either is as likely, so a branch would be mispredicted.
+        int swap = turned ? 1 : 0;
+        long nearAccount = edges.get(row, NEAR_ACCOUNT);
+        long farAccount = edges.get(row, FAR_ACCOUNT);
+        edges.set(row, NEAR + swap, near);
+        edges.set(row, FAR - swap, far);
+        edges.set(row, NEAR_ACCOUNT + swap, nearAccount);
+        edges.set(row, FAR_ACCOUNT - swap, farAccount);
+    }
+
+    /** Tells whether an account's field has the {@link #SRC_BIT}. */
+    public static boolean isSrc(long account) {
+        return (account & SRC_BIT) != 0;
+    }
+
     private static boolean isNearSrc(Rows edges, int row) {
-        return (edges.get(row, NEAR_ACCOUNT) & SRC_BIT) != 0;
+        return isSrc(edges.get(row, NEAR_ACCOUNT));
     }
 }

@@ -15,15 +15,17 @@ import dev.windlass.components.common.AccountLayout;
  * OWN_LABEL                        size - 1         newest of its groups
  * INTEGER_LABEL  the label         size - 1         newest of its groups
  * TEXT_LABEL     slot of the text  size - 1         newest of its groups
- * ATTACHED       parent's address  row of its hook  its former ring, unless it was alone
+ * ATTACHED       parent's address  row of its hook  none, or after an old hook its former ring
  * </pre>
+ *
+ * <p>A bit above the hook's row says that the account was the root of a ring, which its {@linkplain Joins hook} names.
  *
  * <p>So a new row of zeros is a component of one. An attached account's parent never changes, and its hook only
  * within that window. The parent is the root that survived that pass, which was at least half its size, so the depth is logarithmic.
  */
 public final class Forest {
     /** The name carries the version of all that this job stores: a cluster refuses state under other names. */
-    public static final TableSpec ACCOUNTS = new TableSpec("forest-v1", 3);
+    public static final TableSpec ACCOUNTS = new TableSpec("forest-v1", 3).packedBy(ForestPacking::new);
 
     /** For each pass that brought this partition new accounts: the window, and the first new slot. */
     public static final ArchiveSpec ARRIVALS = new ArchiveSpec("arrivals", 2);
@@ -39,10 +41,16 @@ public final class Forest {
     static final int TEXT_LABEL = 2;
     static final int ATTACHED = 3;
 
+    /** The state of a component of one. */
+    static final long ALONE = 0;
+
     private static final int REFERENCE_BITS = 28;
     private static final int KIND_SHIFT = 62;
     private static final int MAX_REFERENCE = (1 << REFERENCE_BITS) - 2;
     private static final long MAX_NUMBER = (1L << (KIND_SHIFT - REFERENCE_BITS)) - 1;
+
+    private static final long REFERENCE_MASK = (1 << REFERENCE_BITS) - 1;
+    private static final long WAS_RING = 1L << (KIND_SHIFT - 1);
 
     public static final AccountLayout LAYOUT = new AccountLayout() {
         @Override
@@ -98,12 +106,16 @@ public final class Forest {
 
     /** Returns the row of an attached account's {@linkplain Joins hook}. */
     public static int hook(TableView accounts, int slot) {
-        return (int) number(accounts.get(slot, STATE));
+        return hookIn(accounts.get(slot, STATE));
     }
 
-    /** Returns the row of an attached account's {@linkplain MergeLog#FORMER_RINGS former ring}, or {@link #NONE}. */
-    public static int formerRing(TableView accounts, int slot) {
-        return reference(accounts.get(slot, STATE));
+    public static int hookIn(long state) {
+        return (int) number(state);
+    }
+
+    /** Tells from an attached account's state whether it was the root of several accounts. */
+    static boolean wasRing(long state) {
+        return (state & (WAS_RING | REFERENCE_MASK)) != 0;
     }
 
     /** Adds a row whose key is the label that a root has, or had, with this value and state. */
@@ -113,15 +125,6 @@ public final class Forest {
             case INTEGER_LABEL -> out.add(value);
             case TEXT_LABEL -> AccountLayout.addKey(labelTexts, (int) value, out);
             default -> throw new IllegalStateException("The account in slot " + slot + " is not a root");
-        };
-    }
-
-    /** Returns the key of a root's label. */
-    static long labelKey(TableView accounts, TableView labelTexts, int slot) {
-        return switch (kind(state(accounts, slot))) {
-            case OWN_LABEL -> accounts.get(slot, 0);
-            case INTEGER_LABEL -> accounts.get(slot, VALUE);
-            default -> labelTexts.get((int) accounts.get(slot, VALUE), 0);
         };
     }
 
@@ -137,7 +140,7 @@ public final class Forest {
 
     /** Returns the reference in a state, or in anything else that {@link #pack} made. */
     public static int reference(long packed) {
-        return (int) (packed & ((1 << REFERENCE_BITS) - 1)) - 1;
+        return (int) (packed & REFERENCE_MASK) - 1;
     }
 
     static int kind(long state) {
@@ -148,11 +151,18 @@ public final class Forest {
         return (long) kind << KIND_SHIFT | pack(number, reference);
     }
 
+    /** {@code wasRing} is 1 or 0. */
+    static long attachedState(long hook, long wasRing) {
+        return (long) ATTACHED << KIND_SHIFT | wasRing * WAS_RING | hook << REFERENCE_BITS;
+    }
+
     /** Packs a number of 34 bits, and a slot or row of 28 bits, or {@link #NONE}. */
     static long pack(long number, int reference) {
-        if (number > MAX_NUMBER || reference > MAX_REFERENCE) {
-            throw new IllegalStateException(
-                    "Contraction holds at most 2^34 accounts in a component, and 2^28 accounts or hooks in a partition");
+        if (number > MAX_NUMBER) {
+            throw new IllegalStateException("Contraction holds at most 2^34 accounts in a component");
+        }
+        if (reference > MAX_REFERENCE) {
+            throw new IllegalStateException("Contraction holds at most 2^28 accounts or groups in a partition");
         }
         return number << REFERENCE_BITS | (reference + 1);
     }

@@ -1,123 +1,109 @@
 package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.Archive;
-import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
+import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
-import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
-import java.util.function.IntUnaryOperator;
 
 /** Changes one partition's {@link Forest}, and keeps its archives and its {@link SizeIndex} in step. */
 public final class ForestWriter {
+    private static final int PREFETCH_ROWS = 128;
+
     private final int partition;
     private final long window;
     private final long latestTime;
     private final Table accounts;
     private final Table labelTexts;
-    private final Table sizes;
+    private final SizeIndexWriter sizes;
+    private final MainParts mainParts;
     private final Appender groups;
     private final Appender formerRings;
-    private final Appender sizeEntries;
     private final Appender arrivals;
     private final Archive joinsArchive;
     private final Rows joins = new Rows(Joins.ARCHIVE.width());
     private final int firstJoin;
-    private final TableView before;
-    private final MainParts mainParts;
+
+    /** The root that is being attached or grown. */
+    private final RootRow root;
+
+    // What the root that is being grown adds up to so far.
+    private final Group grown = new Group();
+    private int newestGroup;
+    private boolean hasNewLabel;
 
     /** Creates a writer for a pass, up to which no link is later than {@code latestTime}. */
     public ForestWriter(LoopPhase phase, LoopContext context, long latestTime) {
         this.latestTime = latestTime;
         partition = context.partition();
         window = context.window();
-        before = phase.tableBefore(Forest.ACCOUNTS);
+        root = new RootRow(phase);
         mainParts = new MainParts(phase, partition);
         accounts = phase.table(Forest.ACCOUNTS);
         labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
-        sizes = phase.table(SizeIndex.SIZES);
+        sizes = new SizeIndexWriter(phase);
         groups = new Appender(phase, MergeLog.GROUPS);
         formerRings = new Appender(phase, MergeLog.FORMER_RINGS);
-        sizeEntries = new Appender(phase, SizeIndex.ENTRIES);
         arrivals = new Appender(phase, Forest.ARRIVALS);
         joinsArchive = phase.archive(Joins.ARCHIVE);
         firstJoin = Joins.next(phase);
     }
 
-    /** Returns the sizes of many roots. Their cache misses overlap, which makes later calls about them cheap too. */
-    public long[] sizes(int count, IntUnaryOperator roots) {
-        long[] found = new long[count];
-        for (int index = 0; index < count; index++) {
-            found[index] = size(roots.applyAsInt(index));
+    /** For a caller that is about to change each of some accounts in turn, and has got to one. It overlaps their cache misses. */
+    public void prefetch(int[] slots, int index) {
+        if (index % PREFETCH_ROWS == 0) {
+            accounts.prefetch(slots, index, Math.min(slots.length, index + PREFETCH_ROWS));
         }
-        return found;
-    }
-
-    /** Considers the main part of a root that this pass has not grown yet, given the root's size. */
-    public void considerMainPart(int root, long size, MainParts.Main main) {
-        mainParts.consider(root, size, main);
-    }
-
-    /** Adds a row whose key is a root's label, and returns its number. */
-    public int addLabel(int root, Rows out) {
-        return Forest.LAYOUT.addLabel(accounts, labelTexts, root, out);
     }
 
     public void reserveHooks(int count) {
         joins.reserve(count);
     }
 
-    /** Returns the address of the row that the next hook will get. */
-    public long nextHook() {
-        return Keys.address(partition, firstJoin + joins.size());
+    /** Makes an empty group that of the roots which are attached next. */
+    public void beginGroup(long survivor, Group group) {
+        group.survivor = survivor;
+        group.firstHook = Keys.address(partition, firstJoin + joins.size());
     }
 
-    /** Gives the root at the near end of an {@link Edge} a parent, and stores that edge as its hook. */
-    public void attach(Rows hooks, int hook, long parent) {
-        int root = Keys.addressIndex(hooks.get(hook, Edge.NEAR));
-        unlist(root);
-        int formerRing = size(root) == 1 ? Forest.NONE : addFormerRing(root);
-        accounts.set(root, Forest.VALUE, parent);
-        setHook(hooks, hook, parent, formerRing);
+    /** Adds the root at the near end of an {@link Edge} to a group, whose survivor becomes its parent. Stores that edge as its hook. */
+    public void attach(Rows hooks, int hook, Group group) {
+        takeRoot(Keys.addressIndex(hooks.get(hook, Edge.NEAR)), group);
+        setHook(hooks, hook, group.survivor, root.size() == 1 ? Forest.NONE : addFormerRing());
     }
 
     /** Replaces the hook of an account that an earlier pass over this window attached. */
-    public void rehook(Rows hooks, int hook) {
-        int slot = Keys.addressIndex(hooks.get(hook, Edge.NEAR));
-        setHook(hooks, hook, Forest.parent(accounts, slot), Forest.formerRing(accounts, slot));
+    public void rehook(Rows hooks, int hook, int formerRing) {
+        setHook(hooks, hook, Forest.parent(accounts, Keys.addressIndex(hooks.get(hook, Edge.NEAR))), formerRing);
     }
 
-    public void addGroup(int root, long firstHook, long members) {
-        long state = accounts.get(root, Forest.STATE);
-        int group = groups.add(firstHook, Forest.pack(members, Forest.reference(state)));
-        accounts.set(root, Forest.STATE, Forest.state(Forest.kind(state), Forest.number(state) + members, group));
+    /** Comes before a survivor gets its groups of this pass, and {@link #endGrowth} after. */
+    public void beginGrowth(int survivor) {
+        grown.clear();
+        takeRoot(survivor, grown);
+        newestGroup = Forest.reference(root.state);
+        hasNewLabel = false;
     }
 
-    /** Gives a root the label that a row holds in one of its fields and its bytes. */
-    public void setLabel(int root, Rows labels, int row, int field) {
-        long value = labels.get(row, field);
-        int kind = Forest.INTEGER_LABEL;
-        if (labels.bytesLength(row) > 0) {
-            value = labelTexts.insert(value, labels.bytes(), labels.bytesOffset(row), labels.bytesLength(row));
-            kind = Forest.TEXT_LABEL;
+    /** Adds the {@link Group} that a row describes. */
+    public void addGroup(RowView rows, int row) {
+        newestGroup = groups.add(rows.get(row, Group.FIRST_HOOK), Forest.pack(rows.get(row, Group.SIZE), newestGroup));
+        hasNewLabel |= grown.add(rows, row);
+    }
+
+    public void endGrowth() {
+        long value = root.value;
+        int kind = Forest.kind(root.state);
+        if (hasNewLabel) {
+            value = grown.label.isText() ? grown.label.insertInto(labelTexts) : grown.label.key();
+            kind = grown.label.isText() ? Forest.TEXT_LABEL : Forest.INTEGER_LABEL;
         }
-        long state = accounts.get(root, Forest.STATE);
-        accounts.set(root, Forest.VALUE, value);
-        accounts.set(root, Forest.STATE, Forest.state(kind, Forest.number(state), Forest.reference(state)));
-    }
-
-    /** Comes before a root gets groups or a label. The caller ends with {@link #list}. */
-    public void beginGrowth(int root) {
-        unlist(root);
-    }
-
-    /** Lists a root under the size that this pass leaves it with. */
-    public void list(int root, MainParts.Main main) {
-        mainParts.note(root, main, formerRings);
-        list(root, main.size());
+        accounts.setPair(root.slot, Forest.VALUE, value, Forest.state(kind, grown.size - 1, newestGroup));
+        mainParts.note(root, grown.main, formerRings);
+        sizes.list(root.slot, grown.size, grown.size - grown.main.size());
     }
 
     /** Notes that this pass's new accounts arrived, and lists those that are still alone. */
@@ -126,8 +112,8 @@ public final class ForestWriter {
             arrivals.add(window, accounts.carriedSize());
         }
         for (int slot = accounts.carriedSize(); slot < accounts.size(); slot++) {
-            if (Forest.isRoot(accounts, slot) && size(slot) == 1) {
-                list(slot, 0);
+            if (Forest.state(accounts, slot) == Forest.ALONE) {
+                sizes.list(slot, 1, 1);
             }
         }
     }
@@ -136,82 +122,37 @@ public final class ForestWriter {
     public void flush() {
         groups.flush();
         formerRings.flush();
-        sizeEntries.flush();
+        sizes.flush();
         arrivals.flush();
         if (!joins.isEmpty()) {
-            joinsArchive.appendCached(joins);
+            joinsArchive.append(joins);
         }
     }
 
-    private void list(int root, long largestPart) {
-        int size = sizes.insert(size(root));
-        long listed = sizes.get(size, SizeIndex.ROOTS);
-        int previous = listed == 0 ? Forest.NONE : (int) sizes.get(size, SizeIndex.NEWEST);
-        sizes.set(size, SizeIndex.ROOTS, listed + 1);
-        sizes.set(
-                size,
-                SizeIndex.NEWEST,
-                sizeEntries.add(Forest.pack(root, previous), size(root) - largestPart, size(root)));
-    }
-
-    /** Takes a root out of the count for its size, before it changes. A new account is not in any count yet. */
-    private void unlist(int root) {
-        if (root < accounts.carriedSize()) {
-            int size = sizes.find(size(root));
-            sizes.set(size, SizeIndex.ROOTS, sizes.get(size, SizeIndex.ROOTS) - 1);
+    /** Reads a root that is about to change, and adds its ring to a group. */
+    private void takeRoot(int slot, Group group) {
+        root.read(slot);
+        group.size += root.size();
+        root.offerLabel(group.label);
+        mainParts.consider(root, group.main);
+        // This pass's new accounts are not in any count yet.
+        if (slot < accounts.carriedSize()) {
+            sizes.unlist(root.size());
         }
     }
 
-    private int addFormerRing(int root) {
-        long state = accounts.get(root, Forest.STATE);
-        long stateBefore = fieldBefore(root, Forest.STATE);
-        if (state == stateBefore) {
-            return formerRings.add(accounts.get(root, Forest.VALUE), state);
+    private int addFormerRing() {
+        if (root.state == root.stateBefore) {
+            return formerRings.add(root.value, root.state);
         }
-        int formerRing = formerRings.add(0, MergeLog.asGrown(state));
-        formerRings.add(fieldBefore(root, Forest.VALUE), stateBefore);
+        int formerRing = formerRings.add(0, MergeLog.asGrown(root.state));
+        formerRings.add(root.valueBefore, root.stateBefore);
         return formerRing;
     }
 
-    /** Returns the value or state that a root had at the window's start. For a new account both are zero. */
-    private long fieldBefore(int root, int field) {
-        return root < before.size() ? before.get(root, field) : 0;
-    }
-
     private void setHook(Rows hooks, int hook, long parent, int formerRing) {
-        int slot = Keys.addressIndex(hooks.get(hook, Edge.NEAR));
-        accounts.set(slot, Forest.STATE, Forest.state(Forest.ATTACHED, firstJoin + joins.size(), formerRing));
-        Joins.encode(hooks, hook, parent, window, latestTime, joins);
-    }
-
-    private long size(int root) {
-        return Forest.size(accounts, root);
-    }
-
-    /** Gathers rows for one append, and tells at once which number each will get. */
-    static final class Appender {
-        private final Archive archive;
-        private final int first;
-        private final Rows rows;
-
-        Appender(LoopPhase phase, ArchiveSpec spec) {
-            archive = phase.archive(spec);
-            first = archive.size();
-            rows = new Rows(spec.width());
-        }
-
-        int add(long firstField, long secondField) {
-            return first + rows.add(firstField, secondField);
-        }
-
-        int add(long firstField, long secondField, long thirdField) {
-            return first + rows.add(firstField, secondField, thirdField);
-        }
-
-        void flush() {
-            if (!rows.isEmpty()) {
-                archive.append(rows);
-            }
-        }
+        long state = Forest.attachedState(Math.addExact(firstJoin, joins.size()), formerRing == Forest.NONE ? 0 : 1);
+        accounts.setPair(Keys.addressIndex(hooks.get(hook, Edge.NEAR)), Forest.VALUE, parent, state);
+        Joins.encode(hooks, hook, parent, formerRing, window, latestTime, joins);
     }
 }

@@ -2,6 +2,7 @@ package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
 
 /**
@@ -18,33 +19,44 @@ public final class Handle {
     private static final long SURVIVOR = 1L << ADDRESS_BITS;
     private static final int RANK_SHIFT = ADDRESS_BITS + 1;
 
-    static final int RANK_BITS = 6;
-
     public static final int MAX_PARTITIONS = 1 << (ADDRESS_BITS - Integer.SIZE);
 
     private Handle() {}
 
     /** Returns what the table says is above an account: its parent, or its own true handle if it is a root. */
     public static long storedAbove(TableView accounts, long address) {
-        return above(accounts, address, Forest.state(accounts, Keys.addressIndex(address)));
+        int slot = Keys.addressIndex(address);
+        long state = Forest.state(accounts, slot);
+        return Forest.isRoot(state) ? ofRoot(address, state) : ofParent(Forest.parent(accounts, slot), state);
     }
 
     /** Returns the same for the address in field 0 of each row. */
-    public static long[] storedAbove(TableView accounts, Rows addresses) {
-        long[] aboves = new long[addresses.size()];
-        // No branch depends on these loads, so their cache misses overlap.
-        for (int row = 0; row < aboves.length; row++) {
-            aboves[row] = Forest.state(accounts, Keys.addressIndex(addresses.get(row, 0)));
+    public static long[] storedAbove(Table accounts, Rows addresses) {
+        int[] slots = new int[addresses.size()];
+        for (int row = 0; row < slots.length; row++) {
+            slots[row] = Keys.addressIndex(addresses.get(row, 0));
         }
+        accounts.prefetch(slots, 0, slots.length);
+        long[] aboves = new long[slots.length];
         for (int row = 0; row < aboves.length; row++) {
-            aboves[row] = above(accounts, addresses.get(row, 0), aboves[row]);
+            aboves[row] = storedAbove(accounts, address(addresses.get(row, 0)));
         }
         return aboves;
     }
 
-    /** Returns an attached account's own handle, with as much of its rank as its row tells. */
-    public static long ofAttached(TableView accounts, long address) {
-        return of(address, leastFormerRank(Forest.state(accounts, Keys.addressIndex(address))));
+    /** Returns a root's true handle, given its state. */
+    public static long ofRoot(long address, long state) {
+        return of(address, Long.SIZE - Long.numberOfLeadingZeros(Forest.sizeIn(state)));
+    }
+
+    /** Returns an attached account's own handle, with as much of its rank as its state tells. */
+    public static long ofAttached(long address, long state) {
+        return of(address, leastFormerRank(state));
+    }
+
+    /** Returns a parent's handle, with as much of its rank as its child's state tells. */
+    public static long ofParent(long parent, long childState) {
+        return of(parent, leastFormerRank(childState) + 1);
     }
 
     /** Orders handles by rank, and then by a hash of the address. No two accounts share a priority. */
@@ -80,13 +92,7 @@ public final class Handle {
         return (int) (handle >>> RANK_SHIFT);
     }
 
-    private static long above(TableView accounts, long address, long state) {
-        return Forest.isRoot(state)
-                ? of(address, Long.SIZE - Long.numberOfLeadingZeros(Forest.sizeIn(state)))
-                : of(Forest.parent(accounts, Keys.addressIndex(address)), leastFormerRank(state) + 1);
-    }
-
     private static int leastFormerRank(long state) {
-        return Forest.reference(state) == Forest.NONE ? 1 : 2;
+        return Forest.wasRing(state) ? 2 : 1;
     }
 }

@@ -1,12 +1,12 @@
 package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
-import java.util.Arrays;
 
 /**
  * The <em>hooks</em> of one partition's attached accounts: for each, an {@link Edge} from it to a higher account, and the window.
@@ -16,44 +16,47 @@ import java.util.Arrays;
  * <p>Rows are numbered on from those of the {@link OldHooks}, which no longer grow, and are in the order of their windows.
  */
 public final class Joins {
-    private static final int SLOT_AND_RANKS = 0;
+    private static final int SLOT = 0;
+
+    /** As an address: the target's rank, and twice the account's own, plus one if the near account is the link's {@code src}. */
+    private static final int RANKS_AND_SIDE = 1;
 
     // Each of these three is stored as its difference from what it usually is, so that it packs to almost nothing.
-    private static final int TARGET_XOR_PARENT = 1;
-    private static final int NEAR_ACCOUNT_XOR_OWN = 2;
-    private static final int FAR_ACCOUNT_XOR_TARGET = 3;
+    private static final int TARGET_XOR_PARENT = 2;
+    private static final int NEAR_ACCOUNT_XOR_OWN = 3;
+    private static final int FAR_ACCOUNT_XOR_TARGET = 4;
 
-    private static final int TIME = 4;
-    private static final int TIE_BREAKER = 5;
-    private static final int WINDOW = 6;
+    private static final int TIME = 5;
+    private static final int TIE_BREAKER = 6;
+    private static final int WINDOW = 7;
 
     /** A time that no link in this row or an earlier one exceeds. Like the window, it is the same for a whole pass. */
-    private static final int LATEST_TIME = 7;
+    private static final int LATEST_TIME = 8;
+
+    /** The account's row of {@link MergeLog#FORMER_RINGS}, or {@link Forest#NONE} if it was alone. */
+    private static final int FORMER_RING = 9;
 
     /** The fields above, with the link's kind as the row's bytes. */
-    public static final ArchiveSpec ARCHIVE = new ArchiveSpec("joins", LATEST_TIME + 1);
+    public static final ArchiveSpec ARCHIVE = new ArchiveSpec("joins", FORMER_RING + 1);
 
     private final int partition;
     private final TableView accounts;
     private final OldHooks old;
-    private final BlockReader rows;
+    private final ArchiveView rows;
 
     public Joins(PartitionView state) {
-        partition = state.partition();
-        accounts = state.table(Forest.ACCOUNTS);
-        old = new OldHooks(state.archive(OldHooks.ARCHIVE));
-        rows = new BlockReader(state.archive(ARCHIVE));
+        this(state.partition(), state.table(Forest.ACCOUNTS), state.archive(OldHooks.ARCHIVE), state.archive(ARCHIVE));
     }
 
-    /** Adds to some edges the hooks in rows of the running window, which must be in ascending order. */
-    public static void addEdges(LoopPhase phase, int partition, int[] hooks, Rows out) {
-        int oldRows = phase.archive(OldHooks.ARCHIVE).size();
-        Rows rows = phase.archive(ARCHIVE)
-                .gather(Arrays.stream(hooks).map(hook -> hook - oldRows).toArray());
-        TableView accounts = phase.table(Forest.ACCOUNTS);
-        for (int row = 0; row < rows.size(); row++) {
-            decode(rows, row, partition, accounts, out);
-        }
+    public Joins(LoopPhase phase, int partition) {
+        this(partition, phase.table(Forest.ACCOUNTS), phase.archive(OldHooks.ARCHIVE), phase.archive(ARCHIVE));
+    }
+
+    private Joins(int partition, TableView accounts, ArchiveView oldRows, ArchiveView rows) {
+        this.partition = partition;
+        this.accounts = accounts;
+        this.old = new OldHooks(oldRows);
+        this.rows = rows;
     }
 
     /** Returns the number of the running window's first row. */
@@ -68,18 +71,21 @@ public final class Joins {
     }
 
     /** Adds the row for a hook, whose near end must be the true handle of an account with the given parent. */
-    static void encode(Rows hooks, int hook, long parent, long window, long latestTime, Rows out) {
+    static void encode(Rows hooks, int hook, long parent, int formerRing, long window, long latestTime, Rows out) {
         long own = hooks.get(hook, Edge.NEAR);
         long target = hooks.get(hook, Edge.FAR);
+        int side = Edge.isSrc(hooks.get(hook, Edge.NEAR_ACCOUNT)) ? 1 : 0;
         int row = out.add(
-                Keys.address(Handle.rank(target) << Handle.RANK_BITS | Handle.rank(own), Keys.addressIndex(own)),
+                Keys.addressIndex(own),
+                Keys.address(Handle.rank(target), 2 * Handle.rank(own) + side),
                 Handle.address(target) ^ parent,
-                hooks.get(hook, Edge.NEAR_ACCOUNT) ^ Handle.address(own),
-                Edge.account(hooks, hook, Edge.FAR_ACCOUNT) ^ Handle.address(target));
+                Edge.account(hooks, hook, Edge.NEAR_ACCOUNT) ^ Handle.address(own));
+        out.set(row, FAR_ACCOUNT_XOR_TARGET, Edge.account(hooks, hook, Edge.FAR_ACCOUNT) ^ Handle.address(target));
         out.set(row, TIME, hooks.get(hook, Edge.TIME));
         out.set(row, TIE_BREAKER, hooks.get(hook, Edge.TIE_BREAKER));
         out.set(row, WINDOW, window);
         out.set(row, LATEST_TIME, latestTime);
+        out.set(row, FORMER_RING, formerRing);
         out.appendBytesOf(hooks, hook);
     }
 
@@ -98,7 +104,12 @@ public final class Joins {
 
     /** Returns the slot of the hooked account. */
     public int slot(int row) {
-        return isOld(row) ? old.slot(row) : Keys.addressIndex(field(row, SLOT_AND_RANKS));
+        return isOld(row) ? old.slot(row) : (int) field(row, SLOT);
+    }
+
+    /** Returns the hooked account's row of {@link MergeLog#FORMER_RINGS}, or {@link Forest#NONE} if it was alone. */
+    public int formerRing(int row) {
+        return isOld(row) ? Forest.reference(Forest.state(accounts, old.slot(row))) : (int) field(row, FORMER_RING);
     }
 
     public long window(int row) {
@@ -126,7 +137,7 @@ public final class Joins {
 
     /** Returns the first row that is not old and is of the given window or a later one, or else the size. */
     public int firstFrom(long window) {
-        return old.size() + rows.firstMatch(0, rows.size(), row -> rows.get(row, WINDOW) >= window);
+        return old.size() + RowSearch.firstMatch(0, rows.size(), row -> rows.get(row, WINDOW) >= window);
     }
 
     /** Adds a row's hook to some edges, and returns its number there. */
@@ -134,24 +145,18 @@ public final class Joins {
         if (isOld(row)) {
             return old.addEdge(row, partition, out);
         }
-        Rows stored = new Rows(ARCHIVE.width(), 1);
-        return decode(stored, rows.copy(row - old.size(), stored), partition, accounts, out);
-    }
-
-    private static int decode(Rows rows, int row, int partition, TableView accounts, Rows out) {
-        int slot = Keys.addressIndex(rows.get(row, SLOT_AND_RANKS));
-        int ranks = Keys.addressPartition(rows.get(row, SLOT_AND_RANKS));
-        long own = Keys.address(partition, slot);
-        long target = rows.get(row, TARGET_XOR_PARENT) ^ Forest.parent(accounts, slot);
-        long nearAccount = rows.get(row, NEAR_ACCOUNT_XOR_OWN) ^ own;
+        long own = Keys.address(partition, slot(row));
+        long target = field(row, TARGET_XOR_PARENT) ^ Forest.parent(accounts, Keys.addressIndex(own));
+        long ranksAndSide = field(row, RANKS_AND_SIDE);
+        long nearSide = ranksAndSide % 2 == 1 ? Edge.SRC_BIT : 0;
         int edge = out.add(
-                Handle.of(own, ranks & ((1 << Handle.RANK_BITS) - 1)),
-                Handle.of(target, ranks >>> Handle.RANK_BITS),
-                nearAccount,
-                (rows.get(row, FAR_ACCOUNT_XOR_TARGET) ^ target) | (~nearAccount & Edge.SRC_BIT));
-        out.set(edge, Edge.TIME, rows.get(row, TIME));
-        out.set(edge, Edge.TIE_BREAKER, rows.get(row, TIE_BREAKER));
-        out.appendBytesOf(rows, row);
+                Handle.of(own, Keys.addressIndex(ranksAndSide) / 2),
+                Handle.of(target, Keys.addressPartition(ranksAndSide)),
+                (field(row, NEAR_ACCOUNT_XOR_OWN) ^ own) | nearSide,
+                (field(row, FAR_ACCOUNT_XOR_TARGET) ^ target) | (nearSide ^ Edge.SRC_BIT));
+        out.set(edge, Edge.TIME, time(row));
+        out.set(edge, Edge.TIE_BREAKER, tieBreaker(row));
+        rows.appendBytesTo(row - old.size(), out);
         return edge;
     }
 

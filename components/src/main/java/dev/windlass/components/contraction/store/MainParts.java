@@ -7,8 +7,6 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
-import dev.windlass.api.TableView;
-import dev.windlass.components.common.AccountLayout;
 
 /**
  * Keeps track of each ring's <em>main part</em>: the largest ring of the previous window within it, and of equal ones that whose
@@ -34,8 +32,6 @@ public final class MainParts {
     public static final TableSpec TAKEOVERS = new TableSpec("takeovers", OWN_FORMER_RING + 1).startingEmpty();
 
     private final int partition;
-    private final TableView before;
-    private final TableView labelTexts;
     private final Table takeovers;
 
     /** By a root's slot: its main part so far, if that is not its own. */
@@ -43,8 +39,6 @@ public final class MainParts {
 
     MainParts(LoopPhase phase, int partition) {
         this.partition = partition;
-        before = phase.tableBefore(Forest.ACCOUNTS);
-        labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
         takeovers = phase.table(TAKEOVERS);
         foreign = phase.windowTable("main-parts", 1 + WIDTH);
     }
@@ -86,34 +80,30 @@ public final class MainParts {
     }
 
     /** Considers the main part of a root that this pass has not grown yet. */
-    void consider(int root, long size, Main main) {
-        int row = size == 1 ? KeyedRows.ABSENT : foreign.find(root);
+    void consider(RootRow root, Main main) {
+        int row = root.state == root.stateBefore ? KeyedRows.ABSENT : foreign.find(root.slot);
         if (row != KeyedRows.ABSENT) {
             main.consider(foreign, row, 1);
-        } else if (root < before.size()) {
-            main.consider(
-                    Forest.size(before, root),
-                    Forest.labelKey(before, labelTexts, root),
-                    Keys.address(partition, root));
+        } else if (!root.isNew()) {
+            main.consider(Forest.sizeIn(root.stateBefore), root.labelKeyBefore(), Keys.address(partition, root.slot));
         }
     }
 
     /** Stores the main part of a root that has grown. */
-    void note(int root, Main main, ForestWriter.Appender formerRings) {
-        if (main.size == 0 || main.address == Keys.address(partition, root)) {
+    void note(RootRow root, Main main, Appender formerRings) {
+        if (main.size == 0 || main.address == Keys.address(partition, root.slot)) {
             return;
         }
         int next = foreign.size();
-        int row = foreign.insert(root);
-        int takeover = takeovers.insert(root);
+        int row = foreign.insert(root.slot);
+        int takeover = takeovers.insert(root.slot);
         if (row == next) {
-            boolean wasAlone = root >= before.size() || Forest.size(before, root) == 1;
             takeovers.set(
                     takeover,
                     OWN_FORMER_RING,
-                    wasAlone
+                    root.stateBefore == Forest.ALONE
                             ? Forest.NONE
-                            : formerRings.add(before.get(root, Forest.VALUE), Forest.state(before, root)));
+                            : formerRings.add(root.valueBefore, root.stateBefore));
         } else if (foreign.get(row, 1 + ADDRESS) == main.address) {
             return;
         }

@@ -24,10 +24,10 @@ public final class OldHooks {
     private static final long CORRECTED_BIT = Long.MIN_VALUE;
     private static final int ORDER_IN_PASS_BITS = 24;
 
-    private final BlockReader rows;
+    private final ArchiveView rows;
 
     OldHooks(ArchiveView archive) {
-        rows = new BlockReader(archive);
+        rows = archive;
     }
 
     /** Returns the pass that an {@link #order} is of. */
@@ -67,7 +67,7 @@ public final class OldHooks {
                 rows.get(row, NEAR_ACCOUNT),
                 rows.get(row, FAR_ACCOUNT));
         out.set(edge, Edge.TIME, rows.get(row, TIME));
-        rows.appendBytes(row, out);
+        rows.appendBytesTo(row, out);
         return edge;
     }
 }

@@ -1,0 +1,84 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.link.LinkEnd;
+import dev.windlass.components.link.LinkRows;
+
+/** Links of which one end has been looked up, on their way to the owner of the other, where they become {@linkplain Edge edges}. */
+final class HalfLinks {
+    private static final int KNOWN_END = 1;
+    private static final int KNOWN_ACCOUNT = 2;
+    private static final int TIME = 3;
+    private static final int TIE_BREAKER = 4;
+
+    /** The key of the other end and the fields above, with the bytes of a {@linkplain LinkRows link} whose {@code src} is that end. */
+    static final Channel CHANNEL = Channel.byKey("half-links", TIE_BREAKER + 1);
+
+    private final Outbox outbox;
+    private final Rows message = new Rows(CHANNEL.width());
+
+    HalfLinks(Superstep step) {
+        outbox = step.outbox(CHANNEL);
+        message.add();
+    }
+
+    /**
+     * Sends a link on, given a row with its bytes.
+     *
+     * @param knownAccount the address of the end that has been looked up, marked if that is the {@link Edge#SRC_BIT src}
+     */
+    void send(long otherKey, long knownEnd, long knownAccount, long time, long tieBreaker, Rows links, int row) {
+        message.set(0, 0, otherKey);
+        message.set(0, KNOWN_END, knownEnd);
+        message.set(0, KNOWN_ACCOUNT, knownAccount);
+        message.set(0, TIME, time);
+        message.set(0, TIE_BREAKER, tieBreaker);
+        outbox.sendCopy(message, 0);
+        if (links.hasBytes()) {
+            LinkRows.appendEndAndKind(links, row, Edge.isSrc(knownAccount) ? LinkEnd.DST : LinkEnd.SRC, outbox);
+        }
+    }
+
+    /**
+     * Adds an edge for each link that has arrived, unless its accounts were joined by its time.
+     *
+     * @param own takes those whose near end is the account here and the lower one, so that they need no further message
+     */
+    static void addEdges(Superstep step, int partition, Rows own, Rows others) {
+        OwnAccounts accounts = new OwnAccounts(step, partition);
+        long horizon = Horizon.of(step);
+        for (Rows links : step.inbox(CHANNEL)) {
+            own.reserve(links.size() / 2);
+            others.reserve(links.size() / 2);
+            addEdges(links, accounts, horizon, own, others);
+        }
+    }
+
+    private static void addEdges(Rows links, OwnAccounts accounts, long horizon, Rows own, Rows others) {
+        int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
+        for (int row = 0; row < slots.length; row++) {
+            long near = accounts.end(slots[row], links.get(row, TIME) > horizon);
+            long far = links.get(row, KNOWN_END);
+            if (!Handle.isSameAccount(near, far)) {
+                long account = accounts.address(slots[row]);
+                boolean isOwn = Handle.isSameAccount(near, account) && Handle.priority(near) < Handle.priority(far);
+                addEdge(links, row, near, account, isOwn ? own : others);
+            }
+        }
+    }
+
+    private static void addEdge(Rows links, int row, long near, long account, Rows out) {
+        long farAccount = links.get(row, KNOWN_ACCOUNT);
+        int edge = out.add(near, links.get(row, KNOWN_END), account | (~farAccount & Edge.SRC_BIT), farAccount);
+        out.set(edge, Edge.TIME, links.get(row, TIME));
+        out.set(edge, Edge.TIE_BREAKER, links.get(row, TIE_BREAKER));
+        if (links.hasBytes()) {
+            out.appendBytes(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.common.Endpoints;
+import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.link.LinkEnd;
+import dev.windlass.components.link.LinkRows;
+import org.jspecify.annotations.Nullable;
+
+/** The links that wait at their partition while it asks about one of their ends, or both. It asks about each account once. */
+final class WaitingLinks {
+    /** An id, and where to answer. */
+    static final Channel QUESTIONS = Channel.byKey("questions", 2);
+
+    /** Where the answer goes, and the fields below. */
+    static final Channel ANSWERS = Channel.byAddress("answers", 4);
+
+    private static final int ADDRESS = 1;
+
+    // Where the account's links start, if they are past the horizon and if they are not.
+    private static final int LATE_END = 2;
+    private static final int EARLY_END = 3;
+
+    // A waiting link has these two after its own fields.
+    private static final int SRC_QUESTION = LinkRows.WIDTH;
+    private static final int DST_QUESTION = LinkRows.WIDTH + 1;
+    private static final int NOT_ASKED = -1;
+
+    private final int partition;
+
+    /** Only the entry uses it. */
+    private final Endpoints endpoints;
+
+    private final Rows links;
+
+    WaitingLinks(LoopContext context) {
+        partition = context.partition();
+        endpoints = new Endpoints(partition, QUESTIONS.width());
+        links = context.rows("waiting-links", DST_QUESTION + 1);
+    }
+
+    void add(Rows batch, int row, boolean askSrc, boolean askDst) {
+        int link = links.addCopy(batch, row);
+        links.set(link, SRC_QUESTION, askSrc ? endpoints.add(batch, row, LinkEnd.SRC) : NOT_ASKED);
+        links.set(link, DST_QUESTION, askDst ? endpoints.add(batch, row, LinkEnd.DST) : NOT_ASKED);
+    }
+
+    int size() {
+        return links.size();
+    }
+
+    void ask(Superstep step) {
+        endpoints.ask(step.outbox(QUESTIONS));
+    }
+
+    /** Answers the questions. For a pass that goes to the solver whole, it also lists the handles at which edges will start. */
+    void answer(Superstep step, @Nullable Rows smallPassEnds) {
+        OwnAccounts accounts = new OwnAccounts(step, partition);
+        for (Rows questions : step.inbox(QUESTIONS)) {
+            answer(questions, accounts, step.outbox(ANSWERS), smallPassEnds);
+        }
+    }
+
+    /** Adds an edge for each link whose two ends are now known and may have been apart. Sends on the others, and returns how many. */
+    int release(Superstep step, Rows edges) {
+        if (links.isEmpty()) {
+            return 0;
+        }
+        Rows answers = inOrderOfQuestions(step);
+        long horizon = Horizon.of(step);
+        HalfLinks onward = new HalfLinks(step);
+        int sent = 0;
+        for (int link = 0; link < links.size(); link++) {
+            int endField = LinkRows.time(links, link) > horizon ? LATE_END : EARLY_END;
+            if (links.get(link, SRC_QUESTION) == NOT_ASKED || links.get(link, DST_QUESTION) == NOT_ASKED) {
+                sendOn(link, answers, endField, onward);
+                sent++;
+            } else {
+                addEdge(link, answers, endField, edges);
+            }
+        }
+        links.clear();
+        return sent;
+    }
+
+    private static void answer(Rows questions, OwnAccounts accounts, Outbox askers, @Nullable Rows smallPassEnds) {
+        int[] slots = accounts.slotsOf(questions);
+        for (int row = 0; row < slots.length; row++) {
+            long earlyEnd = accounts.end(slots[row], false);
+            // A small pass's traces start before any link's time is known here, and so take no short cut.
+            long lateEnd = smallPassEnds == null ? accounts.end(slots[row], true) : earlyEnd;
+            askers.send(questions.get(row, Endpoints.REPLY_TO), accounts.address(slots[row]), lateEnd, earlyEnd);
+            if (smallPassEnds != null) {
+                smallPassEnds.add(earlyEnd);
+            }
+        }
+    }
+
+    private static Rows inOrderOfQuestions(Superstep step) {
+        Rows ordered = new Rows(ANSWERS.width());
+        for (Rows answers : step.inbox(ANSWERS)) {
+            for (int row = 0; row < answers.size(); row++) {
+                int question = Keys.addressIndex(answers.get(row, 0));
+                while (ordered.size() <= question) {
+                    ordered.add();
+                }
+                ordered.set(question, ADDRESS, answers.get(row, ADDRESS));
+                ordered.set(question, LATE_END, answers.get(row, LATE_END));
+                ordered.set(question, EARLY_END, answers.get(row, EARLY_END));
+            }
+        }
+        return ordered;
+    }
+
+    private void sendOn(int link, Rows answers, int endField, HalfLinks onward) {
+        boolean knowsSrc = links.get(link, SRC_QUESTION) != NOT_ASKED;
+        int known = (int) links.get(link, knowsSrc ? SRC_QUESTION : DST_QUESTION);
+        onward.send(
+                (knowsSrc ? LinkEnd.DST : LinkEnd.SRC).key(links, link),
+                answers.get(known, endField),
+                answers.get(known, ADDRESS) | (knowsSrc ? Edge.SRC_BIT : 0),
+                LinkRows.time(links, link),
+                LinkRows.tieBreaker(links, link),
+                links,
+                link);
+    }
+
+    private void addEdge(int link, Rows answers, int endField, Rows edges) {
+        int src = (int) links.get(link, SRC_QUESTION);
+        int dst = (int) links.get(link, DST_QUESTION);
+        long near = answers.get(src, endField);
+        long far = answers.get(dst, endField);
+        if (!Handle.isSameAccount(near, far)) {
+            int edge = edges.add(near, far, answers.get(src, ADDRESS) | Edge.SRC_BIT, answers.get(dst, ADDRESS));
+            edges.set(edge, Edge.TIME, LinkRows.time(links, link));
+            edges.set(edge, Edge.TIE_BREAKER, LinkRows.tieBreaker(links, link));
+            edges.appendBytes(links.bytes(), LinkRows.kindOffset(links, link), LinkRows.kindLength(links, link));
+        }
+    }
+}

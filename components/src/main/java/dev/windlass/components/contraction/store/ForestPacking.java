@@ -1,0 +1,49 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.RowPacking;
+
+/**
+ * Keeps most rows of the {@link Forest} in one long. A root that is its own label has no value, so that long is its state. For an attached
+ * account it is two flags, the parent's partition and slot, and the row of the hook. The last two share the bits that the partition leaves.
+ */
+final class ForestPacking implements RowPacking {
+    private static final long ATTACHED = 1L << 62;
+    private static final int WAS_RING_SHIFT = 61;
+
+    private final int rowBits;
+    private final long rowMask;
+    private final long partitionMask;
+
+    ForestPacking(int partitions) {
+        int partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(partitions - 1);
+        rowBits = (WAS_RING_SHIFT - partitionBits) / 2;
+        rowMask = (1L << rowBits) - 1;
+        partitionMask = (1L << partitionBits) - 1;
+    }
+
+    @Override
+    public long pack(long value, long state) {
+        if (Forest.isRoot(state)) {
+            return value == 0 && Forest.kind(state) == Forest.OWN_LABEL ? state : NO_FIT;
+        }
+        long packed = ATTACHED
+                | (Forest.wasRing(state) ? 1L : 0) << WAS_RING_SHIFT
+                | (Keys.addressPartition(value) & partitionMask) << (2 * rowBits)
+                | (value & rowMask) << rowBits
+                | (Forest.hookIn(state) & rowMask);
+        return first(packed) == value && second(packed) == state ? packed : NO_FIT;
+    }
+
+    @Override
+    public long first(long packed) {
+        long parent =
+                Keys.address((int) (packed >>> (2 * rowBits) & partitionMask), (int) (packed >>> rowBits & rowMask));
+        return packed < ATTACHED ? 0 : parent;
+    }
+
+    @Override
+    public long second(long packed) {
+        return packed < ATTACHED ? packed : Forest.attachedState(packed & rowMask, packed >>> WAS_RING_SHIFT & 1);
+    }
+}

@@ -1,0 +1,60 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.TableView;
+import dev.windlass.components.common.AccountLayout;
+
+/** A copy of one root's row in the {@link Forest}, as it is now and as the window found it. One instance serves for many in turn. */
+final class RootRow {
+    int slot;
+    long value;
+    long state;
+
+    // For a new account these two are zero, as for any that is alone.
+    long valueBefore;
+    long stateBefore;
+
+    private final TableView accounts;
+    private final TableView before;
+    private final TableView labelTexts;
+
+    RootRow(LoopPhase phase) {
+        accounts = phase.table(Forest.ACCOUNTS);
+        before = phase.tableBefore(Forest.ACCOUNTS);
+        labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
+    }
+
+    void read(int root) {
+        slot = root;
+        value = accounts.get(root, Forest.VALUE);
+        state = accounts.get(root, Forest.STATE);
+        // A root changes only by growing.
+        stateBefore = isNew() || size() == 1 ? 0 : before.get(root, Forest.STATE);
+        valueBefore = stateBefore == state ? value : stateBefore == 0 ? 0 : before.get(root, Forest.VALUE);
+    }
+
+    /** Tells whether the account is new in this window. */
+    boolean isNew() {
+        return slot >= before.size();
+    }
+
+    long size() {
+        return Forest.sizeIn(state);
+    }
+
+    void offerLabel(SmallestLabel smallest) {
+        switch (Forest.kind(state)) {
+            case Forest.OWN_LABEL -> smallest.consider(accounts, slot, 0);
+            case Forest.INTEGER_LABEL -> smallest.consider(value);
+            default -> smallest.consider(labelTexts, (int) value, 0);
+        }
+    }
+
+    long labelKeyBefore() {
+        return switch (Forest.kind(stateBefore)) {
+            case Forest.OWN_LABEL -> accounts.get(slot, 0);
+            case Forest.INTEGER_LABEL -> valueBefore;
+            default -> labelTexts.get((int) valueBefore, 0);
+        };
+    }
+}
