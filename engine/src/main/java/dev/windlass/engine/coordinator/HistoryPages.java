@@ -32,10 +32,15 @@ final class HistoryPages {
     }
 
     /**
-     * Writes the pages that are full and deletes those that have expired, and returns the history that results. A page
+     * Deletes the pages that have expired, then writes those that are full, and returns the history that results. A page
      * holds only what is committed already, so whoever writes it, even a deposed coordinator, writes the same.
      */
     History tidy(History stored, long oldestKeptWindow) {
+        long firstPage = stored.firstPage();
+        while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < oldestKeptWindow) {
+            fibers.await(metadata.delete(key(firstPage)));
+            cache.remove(firstPage++);
+        }
         long nextPage = stored.nextPage();
         List<Commit> recent = stored.recent();
         while (recent.size() > pageCommits) {
@@ -43,11 +48,6 @@ final class HistoryPages {
             fibers.await(metadata.compareAndSet(key(nextPage), Metadata.ABSENT, FORMAT.encode(new Page(page))));
             remember(nextPage++, page);
             recent = recent.subList(pageCommits, recent.size());
-        }
-        long firstPage = stored.firstPage();
-        while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < oldestKeptWindow) {
-            fibers.await(metadata.delete(key(firstPage)));
-            cache.remove(firstPage++);
         }
         return new History(firstPage, nextPage, List.copyOf(recent), stored.committed());
     }
