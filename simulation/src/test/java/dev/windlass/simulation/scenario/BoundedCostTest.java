@@ -5,26 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a cluster stores, and what a restart reads, follow its state and its retention, and not its age. */
 class BoundedCostTest {
     private static final int WINDOWS_PER_PERIOD = 1_000;
     private static final int WINDOWS_BETWEEN_RESTARTS = 170;
+    private static final int WINDOWS_BETWEEN_MEASURED_RESTARTS = 23;
 
     private final Scenario s = new Scenario(1);
 
-    @Test
-    void everyCostLevelsOffOver5000Windows() {
+    @BeforeEach
+    void keepLittle() {
         s.nodes = 3;
         s.partitions = 3;
         s.keptWindows = 100;
         s.keyRetention = Duration.ofSeconds(20);
         s.tuning = s.tuning.withSegmentBytes(8 << 10);
         s.workload = new Sums(20, 1, 2, false);
+    }
 
+    @Test
+    void everyCostLevelsOffOver5000Windows() {
         s.run(() -> {
             peakCostsOfPeriod(0);
             Map<String, Long> early = peakCostsOfPeriod(1);
@@ -37,6 +43,35 @@ class BoundedCostTest {
                     .isLessThanOrEqualTo(peak + peak / 4));
             s.clients.verify(100);
         });
+    }
+
+    /** One restart reads anything from half to nearly twice the mean, so the peak of a few says little. */
+    @Test
+    void whatARestartReadsLevelsOffOver5000Windows() {
+        s.run(() -> {
+            meanBytesReadInPeriod(0);
+            double early = meanBytesReadInPeriod(1);
+            meanBytesReadInPeriod(2);
+            meanBytesReadInPeriod(3);
+            double late = meanBytesReadInPeriod(4);
+
+            assertThat(late).isPositive().isLessThanOrEqualTo(early + early / 4);
+            s.clients.verify(100);
+        });
+    }
+
+    private double meanBytesReadInPeriod(int period) {
+        LongSummaryStatistics bytes = new LongSummaryStatistics();
+        for (int window = period * WINDOWS_PER_PERIOD; window < (period + 1) * WINDOWS_PER_PERIOD; window++) {
+            s.submit(window, 10);
+            s.clients.publish(window);
+            if (window % WINDOWS_BETWEEN_MEASURED_RESTARTS == 0) {
+                long before = s.cluster.site().ledgers().bytesRead();
+                restartAll(window);
+                bytes.accept(s.cluster.site().ledgers().bytesRead() - before);
+            }
+        }
+        return bytes.getAverage();
     }
 
     /** Compares peaks, because snapshots and rolled ledgers make every cost a sawtooth. */
@@ -52,17 +87,15 @@ class BoundedCostTest {
             peaks.merge("metadata keys", (long) site.metadata().keys(), Math::max);
             peaks.merge("scratch bytes", s.cluster.scratchBytes(), Math::max);
             if (window % WINDOWS_BETWEEN_RESTARTS == 0) {
-                peaks.merge("bytes read by a restart", bytesReadByARestart(window), Math::max);
+                restartAll(window);
             }
         }
         return peaks;
     }
 
-    private long bytesReadByARestart(long window) {
-        long before = s.cluster.site().ledgers().bytesRead();
+    private void restartAll(long window) {
         s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
         s.clients.awaitHealth();
         s.clients.readWhole(window);
-        return s.cluster.site().ledgers().bytesRead() - before;
     }
 }
