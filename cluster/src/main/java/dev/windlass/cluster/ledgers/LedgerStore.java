@@ -29,7 +29,7 @@ final class LedgerStore implements AutoCloseable {
     private static final String SUFFIX = ".ledger";
     private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,19})" + Pattern.quote(SUFFIX));
 
-    /** A smaller entry costs less to write a second time, to the journal, than to sync by itself. */
+    /** A smaller entry costs less to write a second time, to the journal, than to sync by itself on an idle disk. */
     static final int MIN_DIRECT_BYTES = 32 << 10;
 
     private static final int INDEX_BYTES = 8 << 20;
@@ -175,7 +175,8 @@ final class LedgerStore implements AutoCloseable {
 
     private CompletableFuture<Void> makeDurable(StoredLedger ledger, ByteBuf entry) throws IOException {
         noteUse(ledger);
-        if (entry.readableBytes() < MIN_DIRECT_BYTES) {
+        // A disk that falls behind is thus asked for fewer syncs, and one that keeps up for fewer bytes.
+        if (entry.readableBytes() < MIN_DIRECT_BYTES * (1L + syncer.pending())) {
             return journal.append(ledger, entry);
         }
         journal.noteChange(ledger);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -27,6 +28,7 @@ final class Syncer implements AutoCloseable {
     private final ExecutorService threads = Executors.newFixedThreadPool(
             THREADS, Thread.ofPlatform().name("ledger-sync-", 0).daemon().factory());
     private final AtomicReference<IOException> failure = new AtomicReference<>();
+    private final AtomicInteger pending = new AtomicInteger();
     private final Device device;
 
     Syncer(Device device) {
@@ -50,6 +52,7 @@ final class Syncer implements AutoCloseable {
 
     CompletableFuture<Void> guardInBackground(Write write) {
         CompletableFuture<Void> done = new CompletableFuture<>();
+        pending.incrementAndGet();
         threads.execute(() -> {
             try {
                 guard(write);
@@ -58,7 +61,12 @@ final class Syncer implements AutoCloseable {
                 done.completeExceptionally(e);
             }
         });
-        return done;
+        return done.whenComplete((_, _) -> pending.decrementAndGet());
+    }
+
+    /** Returns how many syncs are under way or waiting for a thread. */
+    int pending() {
+        return pending.get();
     }
 
     void requireHealthy() throws IOException {

@@ -198,6 +198,31 @@ class LedgerStoreTest {
     }
 
     @Test
+    void whileTheDiskIsBehindOnlyMuchLargerEntriesGetASyncOfTheirOwn() throws Exception {
+        CompletableFuture<Void> diskIsFree = new CompletableFuture<>();
+        Set<Path> synced = ConcurrentHashMap.newKeySet();
+        try (LedgerStore store = new LedgerStore(directory, path -> {
+            diskIsFree.join();
+            synced.add(path);
+        })) {
+            List<CompletableFuture<Void>> confirmations = new ArrayList<>();
+            try {
+                for (long ledgerId = 2; ledgerId < 30; ledgerId++) {
+                    confirmations.add(store.restore(stored(ledgerId, 0, LARGE)));
+                }
+                confirmations.add(store.restore(stored(LEDGER, 0, 3 * LARGE)));
+                assertThat(confirmations).noneMatch(CompletableFuture::isDone);
+            } finally {
+                diskIsFree.complete(null);
+            }
+            confirmations.forEach(CompletableFuture::join);
+
+            assertThat(synced)
+                    .containsExactlyInAnyOrder(directory, fileOf(2), fileOf(LEDGER), directory.resolve("1.journal"));
+        }
+    }
+
+    @Test
     void ledgersThatHaveLostTheirPlaceInMemoryGoOnAsBefore() throws Exception {
         try (LedgerStore store = open()) {
             store.fence(LEDGER).join();
