@@ -53,8 +53,11 @@ final class StoredLedger {
         restore(entry);
     }
 
-    /** Adds an entry whether or not the ledger is fenced. */
+    /** Adds an entry whether or not the ledger is fenced. If it has just been deleted, the entry has gone with it. */
     synchronized void restore(ByteBuf entry) throws IOException {
+        if (file.isDeleted()) {
+            return;
+        }
         long position = appendRecord(entry);
         highestIdOfRun = Math.max(highestIdOfRun, Entries.entryIdOf(entry));
         if (scan != null) {

@@ -256,6 +256,20 @@ class LedgerStoreTest {
         }
     }
 
+    /** The ledger that takes the probes of a bookie is in no catalog, so it is deleted again and again. */
+    @Test
+    void aCopyThatMeetsADeletionIsConfirmedAndLeavesNoFile() throws Exception {
+        try (LedgerStore store = open()) {
+            store.ledger(LEDGER).delete();
+
+            store.restore(stored(LEDGER, 0, SMALL)).join();
+            store.restore(stored(LEDGER, 1, LARGE)).join();
+
+            store.checkpoint();
+            assertThat(directory).isEmptyDirectory();
+        }
+    }
+
     /** Real stores of each release are opened by {@code StoredFormatsIT}. */
     @Test
     void anImportPassesOverDamageAndGarbageAndCanBeInterrupted(@TempDir Path oldStore) throws Exception {
