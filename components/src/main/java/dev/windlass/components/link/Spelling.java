@@ -60,6 +60,9 @@ final class Spelling {
 
     /** Unlike {@link String#getBytes}, refuses half a surrogate pair, which would turn two ids into one. */
     static byte[] encode(String what, String text) {
+        if (!hasSurrogate(text)) {
+            return text.getBytes(UTF_8);
+        }
         try {
             ByteBuffer encoded = UTF_8.newEncoder().encode(CharBuffer.wrap(text));
             byte[] bytes = new byte[encoded.remaining()];
@@ -68,6 +71,15 @@ final class Spelling {
         } catch (CharacterCodingException e) {
             throw new IllegalArgumentException(what + " is not valid Unicode", e);
         }
+    }
+
+    private static boolean hasSurrogate(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isSurrogate(text.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Tells whether the bytes are what {@link Long#toString(long)} gives for some value. */

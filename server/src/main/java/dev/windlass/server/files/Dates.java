@@ -6,6 +6,7 @@ import static java.time.temporal.ChronoField.YEAR;
 
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
+import dev.windlass.server.text.IsoTimes;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;

@@ -3,6 +3,7 @@ package dev.windlass.server.files;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.LinkFile.Timing;
 import dev.windlass.server.text.Excerpts;
+import dev.windlass.server.text.IsoTimes;
 import dev.windlass.server.text.Times;
 import java.time.Duration;
 import java.time.ZoneId;

@@ -43,7 +43,7 @@ public final class Times {
         return number.length() == PADDED_DIGITS && number.startsWith("000");
     }
 
-    /** Does what {@link #parseMillis(String)} does for UTF-8, and makes no object for plain digits. */
+    /** Does what {@link #parseMillis(String)} does for UTF-8, and makes no string for the usual spellings. */
     public static long parseMillis(byte[] utf8, int offset, int length) {
         boolean plain = length > 0 && length <= SAFE_DIGITS;
         long millis = 0;
@@ -52,7 +52,8 @@ public final class Times {
             plain = digit >= 0 && digit <= 9;
             millis = millis * 10 + digit;
         }
-        return plain ? millis : parseMillis(new String(utf8, offset, length, UTF_8));
+        millis = plain ? millis : IsoTimes.parseWithOffset(utf8, offset, length);
+        return millis >= 0 ? millis : parseInFull(new String(utf8, offset, length, UTF_8));
     }
 
     /**
@@ -60,6 +61,12 @@ public final class Times {
      * shown.
      */
     public static long parseMillis(String text) {
+        byte[] utf8 = text.getBytes(UTF_8);
+        return parseMillis(utf8, 0, utf8.length);
+    }
+
+    /** Takes every spelling, and about a microsecond for one of RFC 3339. */
+    static long parseInFull(String text) {
         try {
             if (text.indexOf(':') < 0) {
                 return Long.parseLong(text);

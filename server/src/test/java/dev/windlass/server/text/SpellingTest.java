@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +62,33 @@ class SpellingTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Times.parseMillis(text))
                 .withMessageContaining("before 1970");
+    }
+
+    @Test
+    void theQuickReadingOfATimeAgreesWithTheFullOne() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> ends = List.of("Z", ".5Z", ".123456789012Z", "+01:00", ".25-08:30", "+18:00", "+0100", "+01", "");
+        String replacements = "0123456789:-+.TZtz ";
+        for (int round = 0; round < 20_000; round++) {
+            StringBuilder text = new StringBuilder(random.nextBoolean() ? "1970-01-01T00:30:00" : "2024-02-29T23:59:50")
+                    .append(ends.get(random.nextInt(ends.size())));
+            for (int changes = random.nextInt(3); changes > 0; changes--) {
+                text.setCharAt(
+                        random.nextInt(text.length()), replacements.charAt(random.nextInt(replacements.length())));
+            }
+
+            assertThat(outcomeOf(Times::parseMillis, text.toString()))
+                    .as(text.toString())
+                    .isEqualTo(outcomeOf(Times::parseInFull, text.toString()));
+        }
+    }
+
+    private static String outcomeOf(ToLongFunction<String> parser, String text) {
+        try {
+            return Long.toString(parser.applyAsLong(text));
+        } catch (IllegalArgumentException e) {
+            return String.valueOf(e.getMessage());
+        }
     }
 
     @Test

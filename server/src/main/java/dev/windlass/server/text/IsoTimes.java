@@ -1,6 +1,5 @@
-package dev.windlass.server.files;
+package dev.windlass.server.text;
 
-import static dev.windlass.server.files.Row.isDigit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.DateTimeException;
@@ -10,13 +9,13 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 
 /** Reads times such as {@code 2024-01-31T12:34:56.789+01:00} straight from their bytes, faster than a formatter can. */
-final class IsoTimes {
-    static final long NOT_ISO = Long.MIN_VALUE;
+public final class IsoTimes {
+    public static final long NOT_ISO = Long.MIN_VALUE;
 
     private IsoTimes() {}
 
-    /** Returns milliseconds since 1970, or {@link #NOT_ISO} to leave the value to {@link Dates}. */
-    static long parse(byte[] bytes, int at, int length, ZoneId zone) {
+    /** Returns milliseconds since 1970, or {@link #NOT_ISO} to leave the value to a formatter. */
+    public static long parse(byte[] bytes, int at, int length, ZoneId zone) {
         int end = at + length;
         if (!fits(bytes, at, end, "0000-00-00T00:00:00")) {
             return NOT_ISO;
@@ -45,6 +44,17 @@ final class IsoTimes {
         }
     }
 
+    /** Like {@link #parse}, for a time that ends as RFC 3339 demands: in Z, or in an offset such as +01:00. */
+    static long parseWithOffset(byte[] bytes, int at, int length) {
+        int end = at + length;
+        int offset = Math.max(at, end - "+00:00".length());
+        return (length > 0 && bytes[end - 1] == 'Z')
+                        || fits(bytes, offset, end, "+00:00")
+                        || fits(bytes, offset, end, "-00:00")
+                ? parse(bytes, at, length, ZoneOffset.UTC)
+                : NOT_ISO;
+    }
+
     /** In a shape, 0 stands for any digit, and T also for a space. */
     private static boolean fits(byte[] bytes, int at, int end, String shape) {
         boolean fits = end - at >= shape.length();
@@ -54,6 +64,10 @@ final class IsoTimes {
             fits = wanted == '0' ? isDigit(found) : found == wanted || (wanted == 'T' && found == ' ');
         }
         return fits;
+    }
+
+    private static boolean isDigit(byte value) {
+        return value >= '0' && value <= '9';
     }
 
     private static int pair(byte[] bytes, int at) {
