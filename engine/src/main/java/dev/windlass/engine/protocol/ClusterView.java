@@ -39,7 +39,7 @@ public final class ClusterView {
     private volatile Followers followers;
     private int announcedFollowers;
     private Progress progress;
-    private @Nullable Commit latest;
+    private volatile @Nullable Commit latest;
     private int coordinator = NO_COORDINATOR;
     private long term;
     private long sequence;
@@ -139,7 +139,7 @@ public final class ClusterView {
         return progress;
     }
 
-    /** Returns a window's commit, if it is the last that this node has heard of. */
+    /** Returns a window's commit, if it is the last that this node has heard of. Any thread may call this. */
     public Optional<Commit> commitOf(long window) {
         return Optional.ofNullable(latest).filter(commit -> commit.first() <= window && window <= commit.last());
     }

@@ -127,10 +127,12 @@ public final class Reads {
     /** The answers count against the call that the calling thread serves, whichever thread asks. */
     private PublishedWindow routed(long window, long epoch) {
         Optional<CallMemory> caller = CallMemory.current();
+        // The node forgets this commit at the next one, and the read would then have to wait for a coordinator.
+        Optional<Commit> knownCommit = view.commitOf(window);
         return new RoutedWindow(window, node.settings().partitions()) {
             @Override
             public long total(Aggregate total) {
-                return node.fibers().enter(() -> commit(window)).totals().stream()
+                return knownCommit.orElseGet(() -> node.fibers().enter(() -> commit(window))).totals().stream()
                         .filter(published -> published.name().equals(total.name()))
                         .mapToLong(Commit.Total::value)
                         .findFirst()

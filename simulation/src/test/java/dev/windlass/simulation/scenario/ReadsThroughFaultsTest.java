@@ -142,6 +142,38 @@ class ReadsThroughFaultsTest {
         });
     }
 
+    @Test
+    void whenTheCoordinatorFailsJustAfterItHasPublishedTheNextWindow() {
+        Scenario s = scenario(4);
+        s.run(() -> {
+            warmUp(s);
+            int coordinator = nodeOf(s, Victim.COORDINATOR);
+            int reader = (coordinator + 1) % s.nodes;
+            CompletableFuture<Void> failed = new CompletableFuture<>();
+            CompletableFuture<List<Long>> accounts = new CompletableFuture<>();
+            s.cluster
+                    .process(reader)
+                    .start(() -> accounts.complete(s.cluster.engine(reader).readLatest(window -> {
+                        ComponentsReader components = ComponentsJob.CONTRACTION.reader(window);
+                        long before = components.accounts();
+                        failed.join();
+                        return List.of(before, components.accounts());
+                    })));
+            s.world.sleep(MAX_READ_MILLIS);
+            publish(s);
+            s.world.sleep(MAX_READ_MILLIS);
+
+            s.cluster.process(coordinator).pause();
+            failed.complete(null);
+            s.world.sleep(MAX_READ_MILLIS);
+
+            assertThat(accounts).isDone();
+            assertThat(accounts.join().getLast())
+                    .isPositive()
+                    .isEqualTo(accounts.join().getFirst());
+        });
+    }
+
     private static List<CompletableFuture<Labels>> lookUpAll(ComponentsReader window) {
         return LongStream.range(0, 50)
                 .mapToObj(account -> window.lookupAsync(AccountId.of(account)))
