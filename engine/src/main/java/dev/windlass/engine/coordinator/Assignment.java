@@ -193,10 +193,7 @@ final class Assignment {
             // After a restart of all nodes, a standby has the journal's last records on its disk, and the owner has
             // not.
             Share to = holders.isEmpty()
-                    ? Collections.min(
-                            shares.values(),
-                            Comparator.<Share, Boolean>comparing(share -> !hasRoom(share, partition))
-                                    .thenComparing(leastToRestore))
+                    ? firstWithRoom(partition, leastToRestore)
                     : Collections.min(
                             holders,
                             warmestFirst(partition)
@@ -224,6 +221,17 @@ final class Assignment {
             moves.add(new Handover(partition, to.map(Share::node).orElse(owner)));
         }
         return moves;
+    }
+
+    /** Asking every node for room takes seconds when a thousand get their first partitions, and the first in order mostly has some. */
+    private Share firstWithRoom(int partition, Comparator<Share> order) {
+        Share first = Collections.min(shares.values(), order);
+        return hasRoom(first, partition)
+                ? first
+                : shares.values().stream()
+                        .filter(share -> hasRoom(share, partition))
+                        .min(order)
+                        .orElse(first);
     }
 
     private boolean hasRoom(Share share, int partition) {

@@ -5,7 +5,7 @@ import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -146,16 +146,16 @@ final class Standbys {
     /** How many standbys each node is, in all and for each owner. */
     private final class Spread {
         private final int[] owners;
-        private final Set<Integer> roomy;
-        private final Set<Integer> busy;
+        private final BitSet roomy = new BitSet();
+        private final BitSet busy = new BitSet();
         private final int[] total;
         private final int[][] byOwner;
 
         Spread(Plan plan, Set<Integer> roomy, Set<Integer> busy) {
             int nodes = plan.members().getLast().node() + 1;
             this.owners = plan.owners();
-            this.roomy = roomy;
-            this.busy = busy;
+            roomy.forEach(this.roomy::set);
+            busy.forEach(this.busy::set);
             this.total = new int[nodes];
             this.byOwner = new int[nodes][nodes];
             IntStream.range(0, standbyOf.length).forEach(partition -> count(partition, 1));
@@ -164,21 +164,30 @@ final class Standbys {
         /** Ties go to the next node after the owner, which spreads a new cluster's standbys evenly. */
         int bestFor(int partition) {
             int owner = owners[partition];
-            return Collections.min(
-                    workers,
-                    Comparator.<Integer, Boolean>comparing(node -> node == owner)
-                            .thenComparing(node -> !roomy.contains(node))
-                            .thenComparing(busy::contains)
-                            .thenComparingInt(node -> byOwner[owner][node])
-                            .thenComparingInt(node -> total[node])
-                            .thenComparingInt(node -> Math.floorMod(node - owner, total.length)));
+            int best = workers.getFirst();
+            for (int node : workers) {
+                best = isBetter(node, best, owner) ? node : best;
+            }
+            return best;
+        }
+
+        /** Runs for every pair of a partition and a node, and so builds no comparator. */
+        private boolean isBetter(int node, int other, int owner) {
+            int order = Boolean.compare(node == owner, other == owner);
+            order = order != 0 ? order : Boolean.compare(roomy.get(other), roomy.get(node));
+            order = order != 0 ? order : Boolean.compare(busy.get(node), busy.get(other));
+            order = order != 0 ? order : byOwner[owner][node] - byOwner[owner][other];
+            order = order != 0 ? order : total[node] - total[other];
+            return order != 0
+                    ? order < 0
+                    : Math.floorMod(node - owner, total.length) < Math.floorMod(other - owner, total.length);
         }
 
         boolean isMisplaced(int partition) {
             int present = standbyOf[partition];
             int best = bestFor(partition);
             int lead = byOwner[owners[partition]][present] - byOwner[owners[partition]][best];
-            return roomy.contains(best) && (lead > 1 || (lead == 1 && total[present] - total[best] > 1));
+            return roomy.get(best) && (lead > 1 || (lead == 1 && total[present] - total[best] > 1));
         }
 
         void place(int partition, int node) {

@@ -3,6 +3,7 @@ package dev.windlass.engine.protocol;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.state.Version;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,8 @@ public record Plan(
 
     /** Returns the members that run loops, in order. The others own no partition. */
     public int[] ownerNodes() {
-        return Arrays.stream(owners).distinct().sorted().toArray();
+        BitSet nodes = new BitSet();
+        Arrays.stream(owners).forEach(nodes::set);
+        return nodes.stream().toArray();
     }
 }
