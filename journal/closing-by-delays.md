@@ -112,3 +112,12 @@ for the window, with a time-out of 4 s and 1.9 s before each retry. No link was 
 
 So a failure that delays nothing costs more than it did, and one that does costs less. The code did not shrink: it went from 579 lines to about 940, with the trying of ports, the saved record and the
 measuring of the wait.
+
+## A third reading: partitions, and failures that end
+
+The tests of the promise struck at three fixed moments, never cut a node off from its peers alone, and mostly left it down. A test now draws the moment, the length of
+the failure and the times of 40 of the slowest clients. In 1,296 runs over crashes, pauses, power cuts and partitions, half of them of the coordinator, no owed link was late.
+
+Two waits can pass 10 s, both only under stragglers that never end. A node that is cut off takes calls until it misses its coordinator, and holds them. If it is back within 10 s it
+reports that their clients have timed out, and the window waits for those retries: 10.3 to 10.6 s. We left that, since the node cannot tell its own partition from a change of coordinator, where the
+wait is needed. And a node that runs for 100 ms in every 800 took a window to 10.3 s in one of 50 runs.

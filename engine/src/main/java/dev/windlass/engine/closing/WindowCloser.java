@@ -139,10 +139,10 @@ public final class WindowCloser {
         } else {
             long confirmed = Math.min(Math.min(ready, asked.below()), confirmedBelow(present, asked.sequence()));
             if (confirmed > overdue) {
-                return close(firstOpen, confirmed, asked.retryWaitMillis());
+                return close(firstOpen, firstHeld, confirmed, asked.retryWaitMillis());
             }
         }
-        return overdue > firstOpen ? close(firstOpen, overdue, retryWaitMillis()) : Optional.empty();
+        return overdue > firstOpen ? close(firstOpen, firstHeld, overdue, retryWaitMillis()) : Optional.empty();
     }
 
     /** Says why a window is open although its grace is over. */
@@ -251,9 +251,9 @@ public final class WindowCloser {
         return Optional.empty();
     }
 
-    private Optional<Close> close(long firstOpen, long below, long retryWaitMillis) {
-        if (below <= firstOpen || below > settings.windowOf(clusterTime - graceMillis)) {
-            throw new IllegalStateException("Window " + (below - 1) + " is closed already, or not due");
+    private Optional<Close> close(long firstOpen, long firstHeld, long below, long retryWaitMillis) {
+        if (below <= firstOpen || below > firstHeld || below > settings.windowOf(clusterTime - graceMillis)) {
+            throw new IllegalStateException("Window " + (below - 1) + " is closed already, held, or not due");
         }
         return Optional.of(new Close(below, clusterTime, retryWaitMillis));
     }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,8 +35,8 @@ class NeverLateTest {
     /** A window waits this long from a silent node's last sign of life, which is up to a round before it falls silent. */
     private static final int SILENCE_MILLIS = 10_000 - 300;
 
-    private final Scenario s = new Scenario(1);
     private final List<CompletableFuture<Void>> senders = new ArrayList<>();
+    private Scenario s = new Scenario(1);
     private long window;
     private long end;
     private long due;
@@ -51,6 +52,10 @@ class NeverLateTest {
         REFUSES_PEERS_WHILE_CLIENTS_HANG(6_000, (s, node) -> {
             s.cluster.process(node).pause();
             s.cluster.site().refuseConnections(s.cluster.nodes(), node);
+        }),
+        CUT_OFF_FROM_PEERS(6_000, (s, node) -> {
+            s.cluster.site().topology().cut(List.of(node), peersOf(s, node));
+            s.cluster.site().topology().cut(peersOf(s, node), List.of(node));
         });
 
         final int retryMillis;
@@ -81,6 +86,33 @@ class NeverLateTest {
             IntStream.range(0, 20).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
 
             assertThat(lagMillis()).isLessThan(10_000);
+            assertNoneIsLate();
+        });
+    }
+
+    static Stream<Arguments> failuresAndSeeds() {
+        return Arrays.stream(Failure.values())
+                .filter(failure -> failure != Failure.REFUSES_PEERS_WHILE_CLIENTS_HANG)
+                .flatMap(failure -> IntStream.range(0, 4).mapToObj(seed -> Arguments.of(failure, seed)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("failuresAndSeeds")
+    void whatIsSentAtAnyTimeOutlastsAFailureOfAnyLength(Failure failure, int seed) {
+        s = new Scenario(seed);
+        run(() -> {
+            RandomGenerator random = s.world.random();
+            long struckAt = due - random.nextInt(9_000);
+            for (int sender = 0; sender < 40; sender++) {
+                long sentAt = due - 20 - random.nextInt(sender % 2 == 0 ? 9_000 : 500);
+                senders.add(s.world.fork(() -> {
+                    sleepUntil(sentAt);
+                    submitDespite(failure, struckAt, s.clients.newSlowestWriter());
+                }));
+            }
+            int victim = strike(failure, struckAt, seed % 2 == 0);
+            s.world.after(random.nextInt(100, 12_000) * 1_000L, () -> undo(failure, victim));
+
             assertNoneIsLate();
         });
     }
@@ -136,6 +168,19 @@ class NeverLateTest {
 
             assertThat(lagMillis()).isLessThan(2_600);
             assertThat(lagWithoutRetryWaitMillis()).isLessThan(1_500);
+        });
+    }
+
+    @Test
+    void stragglersAfterAWorkersCrashAddOnlyToThatWait() {
+        s.nodes = 7;
+        run(() -> {
+            strike(Failure.CRASH, due - 3_000, false);
+            sleepUntil(due - 500);
+            IntStream.range(0, 3).forEach(_ -> send(s.clients.writer(), end - 1));
+
+            assertThat(lagWithoutRetryWaitMillis()).isLessThan(1_500);
+            assertNoneIsLate();
         });
     }
 
@@ -244,7 +289,7 @@ class NeverLateTest {
             Writer writer = s.clients.newSlowestWriter();
             for (long time = start; time < start + 100_000; time += gapMillis * 5L / 4) {
                 sleepUntil(Math.max(time, now() + gapMillis));
-                late += writer.submitAt(time).accepts(time) ? 0 : 1;
+                submit(writer, time);
             }
 
             assertNoneIsLate();
@@ -252,17 +297,18 @@ class NeverLateTest {
     }
 
     /** Without the failure the last batch of each queue would be sent half a second before the window is due. */
-    @Test
-    void aQueueWithPausesOutlastsACrashInTheGrace() {
+    @ParameterizedTest
+    @EnumSource
+    void aQueueWithPausesOutlastsAFailureInTheGrace(Failure failure) {
         run(() -> {
-            strike(Failure.CRASH, due - 2_100, false);
+            strike(failure, due - 2_100, false);
             sleepUntil(due - 2_000);
             IntStream.range(0, 20)
                     .forEach(_ -> senders.add(s.world.fork(() -> {
                         Writer writer = s.clients.newSlowestWriter();
                         submit(writer, end - 1);
                         s.world.sleep(1_500);
-                        submit(writer, end - 1);
+                        submitDespite(failure, due - 2_100, writer);
                     })));
 
             assertThat(lagMillis()).isLessThan(10_000);
@@ -285,15 +331,11 @@ class NeverLateTest {
         run(() -> {
             CompletableFuture<Void> stragglers = s.world.fork(this::straggle);
             int victim = strike(failure, due - beforeDueMillis, ofCoordinator);
-            s.world.after(awayMillis * 1_000L, () -> {
-                if (failure == Failure.PAUSE) {
-                    s.cluster.process(victim).resume();
-                } else {
-                    s.cluster.start(victim);
-                }
-            });
+            s.world.after(awayMillis * 1_000L, () -> undo(failure, victim));
 
-            assertThat(lagMillis()).isLessThan(10_000);
+            // A node that was only cut off comes back with calls that it took after its last sign of life.
+            boolean bringsCalls = failure == Failure.CUT_OFF_FROM_PEERS && awayMillis < SILENCE_MILLIS;
+            assertThat(lagMillis()).isLessThan(bringsCalls ? 11_000 : 10_000);
             stragglers.join();
         });
     }
@@ -428,6 +470,22 @@ class NeverLateTest {
         return victim;
     }
 
+    private void undo(Failure failure, int node) {
+        switch (failure) {
+            case CRASH, POWER_CUT -> s.cluster.start(node);
+            case PAUSE -> s.cluster.process(node).resume();
+            case CUT_OFF_FROM_PEERS -> {
+                s.cluster.site().topology().mend(List.of(node), peersOf(s, node));
+                s.cluster.site().topology().mend(peersOf(s, node), List.of(node));
+            }
+            case REFUSES_PEERS_WHILE_CLIENTS_HANG -> throw new IllegalArgumentException("That lasts for good");
+        }
+    }
+
+    private static List<Integer> peersOf(Scenario s, int node) {
+        return s.cluster.nodes().stream().filter(other -> other != node).toList();
+    }
+
     /** Two nodes may hold two of a ledger's three copies, and then the cluster waits for one of them. */
     private void restartAllLater() {
         s.world.after(
@@ -461,6 +519,16 @@ class NeverLateTest {
         if (!writer.submitAt(time).accepts(time)) {
             late++;
         }
+    }
+
+    /** No node is waited for past 10 s, so the promise leaves out a request that first meets it too late to be back by then. */
+    private void submitDespite(Failure failure, long struckAt, Writer writer) {
+        long sentAt = now();
+        boolean accepted = writer.submitAt(end - 1).accepts(end - 1);
+        boolean isPastTheWait = sentAt + failure.retryMillis > struckAt + SILENCE_MILLIS
+                && now() > struckAt + SILENCE_MILLIS
+                && now() - sentAt >= Failure.CRASH.retryMillis;
+        late += accepted || isPastTheWait ? 0 : 1;
     }
 
     /** Waits until the last node, which no failure here strikes, shows the window. */
