@@ -143,6 +143,7 @@ final class Committer {
     }
 
     private void start(Control control, long[] windows, boolean isEarly) {
+        early.noteStart();
         batch = new Batch(++batches, windows, control.passes().count(), isEarly);
     }
 
@@ -166,6 +167,7 @@ final class Committer {
                     .plus(result, named(result.totals()), owners.getFirst().build()));
         }
         batch = null;
+        early.noteEnd();
         // A batch is announced before this record is stored. That must not let it build on unstored commits, or
         // replace the cut that the stored record names.
         return goOn(next, reports, next.published() == control.published() && control.cut() == null, clusterTime);

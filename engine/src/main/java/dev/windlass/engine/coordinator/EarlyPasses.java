@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.api.LoopContext;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
@@ -16,7 +17,7 @@ import java.util.List;
  * <p>A pass needs no agreed point in the input. Each partition takes what it has logged so far, up to a bound, and the window
  * is done once it is sealed and the passes have taken as many records as it holds.
  */
-record EarlyPasses(NodeContext node) {
+final class EarlyPasses {
     /** A smaller cluster waits for as many records as one of this size. */
     private static final int MIN_NODES = 5;
 
@@ -26,11 +27,28 @@ record EarlyPasses(NodeContext node) {
     /** How long before the close a pass may start when the grace is shorter. */
     private static final long MIN_LEAD_MILLIS = 1_500;
 
-    /** A hundredth of a window takes about as long as nothing at all, so it is left to the last pass. */
+    /** A hundredth of a window takes about as long as nothing at all, so it is a small remainder. */
     private static final int LEFT_OVER_DIVISOR = 100;
 
     /** Later passes are full ones, since their number limits how large the window can get. */
     private static final int MAX_SMALL_PASSES = LoopContext.MAX_PASSES / 4;
+
+    private final NodeContext node;
+    private final Timeout sinceLastStart;
+    private long lastPassMillis;
+
+    EarlyPasses(NodeContext node) {
+        this.node = node;
+        this.sinceLastStart = new Timeout(node.fibers()::now);
+    }
+
+    void noteStart() {
+        sinceLastStart.restart();
+    }
+
+    void noteEnd() {
+        lastPassMillis = sinceLastStart.elapsed();
+    }
 
     /** Tells whether to start a pass over the window after the published one, given all members' reports. */
     boolean isDue(Control control, List<Report> reports, long clusterTime) {
@@ -53,10 +71,24 @@ record EarlyPasses(NodeContext node) {
         }
         long worthAPass = node.tuning().passRecordsPerNode()
                 * Math.max(MIN_NODES, node.lineup().count());
+        boolean closesSoon = control.watermark().clock() == ClockMode.WALL && closesSoon(window, clusterTime);
         return passes < MAX_SMALL_PASSES
-                && waiting > records / LEFT_OVER_DIVISOR
-                && (waiting >= worthAPass
-                        || (control.watermark().clock() == ClockMode.WALL && closesSoon(window, clusterTime)));
+                && (waiting > records / LEFT_OVER_DIVISOR
+                        ? closesSoon || waiting >= worthAPass
+                        : closesSoon && hasTimeForRemainder(dueAt(window) - clusterTime));
+    }
+
+    /**
+     * A pass over a small remainder spares the close its loop if nothing comes after it. It must be over by then, or a later
+     * straggler would wait for two passes. Each one waits out half of the time that is left, so there are only a few.
+     */
+    private boolean hasTimeForRemainder(long untilDueMillis) {
+        long spareMillis = untilDueMillis - lastPassMillis * 3 / 2;
+        return spareMillis > 0 && !sinceLastStart.isWithin(spareMillis);
+    }
+
+    private long dueAt(long window) {
+        return node.settings().startOf(window + 1) + node.settings().grace().toMillis();
     }
 
     private boolean closesSoon(long window, long clusterTime) {
@@ -65,6 +97,6 @@ record EarlyPasses(NodeContext node) {
         long lead = Math.max(
                 grace - SETTLE_MILLIS,
                 Math.min(MIN_LEAD_MILLIS, settings.window().toMillis() / 2));
-        return clusterTime >= settings.startOf(window + 1) + grace - lead;
+        return clusterTime >= dueAt(window) - lead;
     }
 }
