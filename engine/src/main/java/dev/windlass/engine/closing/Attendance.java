@@ -90,7 +90,10 @@ final class Attendance {
             delays.noteOutage(last.time(), now);
         }
         if ((ingestIsDown || node == self.id()) && (restarted || awayMillis >= Retries.TIMEOUT_MILLIS)) {
-            delays.noteSighting(firstOpen, restarted ? now + Retries.RETRY_MILLIS : ended.settledAt());
+            // A request that was sent just before the process started may hang until its time-out.
+            long startedAt = now - report.input().delayed().watchedMillis();
+            long retriedBy = Math.max(now + Retries.RETRY_MILLIS, startedAt + ended.detourMillis());
+            delays.noteSighting(firstOpen, restarted ? retriedBy : ended.settledAt());
         }
     }
 

@@ -7,6 +7,7 @@ import dev.windlass.simulation.world.NodeProcess;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window waits for the requests that a silent node may hold, but only so long. */
 class StuckRequestTest {
@@ -42,6 +43,21 @@ class StuckRequestTest {
             s.await("publish", () -> s.clients.reader().latest(witness).orElse(0L) >= window);
 
             assertThat(s.clients.watermark().now() - dueAt).isBetween(0L, maxLagMillis);
+        });
+    }
+
+    /** The client tries every 6 s. Its fourth try begins just before the power returns, and then takes its whole time-out. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aClientThatHangsAsAllNodesReturnFromAPowerCutIsNotLate(int graceSeconds) {
+        run(graceSeconds, () -> {
+            s.world.sleep(2 * WINDOW_MILLIS - s.clients.watermark().now() % WINDOW_MILLIS - 1_000);
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 18_100));
+            long time = s.clients.watermark().now();
+
+            assertThat(s.clients.newSlowestWriter().submitAt(time).accepts(time))
+                    .isTrue();
+            s.clients.verify(1);
         });
     }
 
