@@ -24,9 +24,12 @@ It now counts the wait for its timer, and its clock is read outside the fibers' 
 With five nodes saturating four cores while they compiled, delays were 15 to 50 ms, and the worst was at most about twice the median.
 At rest they were 3 to 8 ms. The four harms gave 200 to 950 ms. The limit began as the larger of 60 ms and four times the typical
 delay. With three of five disks slow, that dropped the one with most copies in 2 of 39 simulated runs, so it became 50 ms plus five times.
+That still drops it in about 1 of 200 runs, at the cost of one plan. Its queue is then really five times as long as the typical one. A rule that blames no disk while most
+are slow would end that, but it would also spare a dying disk in any busy cluster, so I did not build it.
 
 The typical delay is the median of each node's *recent worst*, not of the present values. In a cluster whose nodes stall in turn, most are
-quick at any one moment.
+quick at any one moment. A node that has been found slow is left out of that memory. Before, slow nodes that came one after another raised the
+limit, and in 10 of 200 runs the next was not found within 10 s.
 
 ## When to act
 
@@ -76,6 +79,9 @@ Two things keep lag above half a second. Every close waits for the slow node to 
 still owed its window. And an outage is given back to every window whose grace it interrupted, so a failover at 7 s delays the windows that fall due until 12 s. I take that to
 be the cause of the worst figures, from the simulation's logs; I did not trace it in these runs.
 
+Those runs still had BookKeeper's journal. With one file for each ledger, on loopback, the slow disk on a worker was again found after 6.7 s. From 10 s on
+the p99s were 64 and 27 ms, and the worst lag 0.31 s. The probe has a file of its own on the same disk, so it does not depend on how ledgers are stored.
+
 The same five nodes loaded 43 million accounts as fast as they could, with hubs and a burst, and 62% of requests refused. They were then killed and
 started with two nodes' local copies deleted. No node was found slow.
 
@@ -99,4 +105,4 @@ the test began to count plans.
 | Each node reports its own stalls | 0 of 800 |
 
 I had expected the first to be enough. But when three of five nodes stall, the metadata store is out, the coordinator makes no rounds, and it
-misses just the silences that matter.
+misses just the silences that matter. The 800 runs ended once the plans had been counted. The whole test, with 5 and 20 nodes, then passed 200 of 200.

@@ -4,6 +4,8 @@ The figures are simulated unless they say otherwise.
 
 ## A node that is slow but answers
 
+This detector has since been [replaced](finding-slow-nodes.md).
+
 With the 60 s limit on progress restored for a node slowed for good, 40 of 3,000 seeds failed. With the rule below, none.
 
 | Sign considered | Why not |
