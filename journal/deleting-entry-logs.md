@@ -1,5 +1,7 @@
 # When an entry log may be deleted
 
+BookKeeper's entry logs and RocksDB have since given way to [a file for each ledger](a-file-for-each-ledger.md).
+
 ## The problem
 
 BookKeeper frees space by scanning a log, copying what the scan offers, and deleting the file. Our scan passed over every entry

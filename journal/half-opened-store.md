@@ -1,5 +1,7 @@
 # A store that opens only in part
 
+BookKeeper's entry logs and RocksDB have since given way to [a file for each ledger](a-file-for-each-ledger.md).
+
 One flipped bit in the second RocksDB index made a bookie retry for ever. BookKeeper had opened the first index, and lost
 it when its constructor threw. The lock stayed with the process, so even an empty store at that path would not open.
 
