@@ -82,6 +82,11 @@ public record Failure(
         return withCost(new Cost(cost.partitions, cost.recoveryMillis, worst));
     }
 
+    /** Adds a sentence to the detail. */
+    public Failure explainedBy(String finding) {
+        return new Failure(node, incarnation, cause, (detail + " " + finding).strip(), beganAt, endedAt, cost);
+    }
+
     public Failure endingAt(long time) {
         return new Failure(node, incarnation, cause, detail, beganAt, Math.max(time, beganAt), cost);
     }

@@ -79,12 +79,17 @@ final class FailureLog {
         changed.raise();
     }
 
-    /** {@code outcome} is a sentence without its full stop. */
     void end(Failure ongoing, long time, String outcome) {
-        Failure ended = ongoing.endingAt(time);
+        end(ongoing, time, outcome, "");
+    }
+
+    /** {@code outcome} is a sentence without its full stop, and {@code finding} one about the cause that only the end has shown. */
+    void end(Failure ongoing, long time, String outcome, String finding) {
+        Failure ended = ongoing.explainedBy(finding).endingAt(time);
         replace(ongoing, ended);
         String duration = Failure.inSeconds(Math.max(0, time - ended.beganAt()));
-        LOG.info("{}", (outcome + " after " + duration + ". " + ended.costInWords()).strip());
+        String rest = (finding + " " + ended.costInWords()).strip();
+        LOG.info("{}", (outcome + " after " + duration + ". " + rest).strip());
     }
 
     /** Waits until all that has been noted is stored, and tells whether it is. */

@@ -10,6 +10,7 @@ import dev.windlass.engine.health.Health;
 import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.health.NodeHealth;
 import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.health.Timings;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
@@ -83,7 +84,7 @@ final class FailureWatch {
         Plan plan = diagnosis.get().control().plan();
         plan.members().stream()
                 .filter(member -> member.node() == leaver && roster.isLive(member))
-                .forEach(member -> begin(member, plan, Cause.PLANNED_STOP, "is being stopped as planned", time()));
+                .forEach(member -> begin(member, plan, Cause.PLANNED_STOP, "stops as planned", time()));
         if (!log.awaitStored(Router.RESEND_MILLIS / 2)) {
             throw EngineException.unavailable("The stop is not recorded yet");
         }
@@ -171,8 +172,22 @@ final class FailureWatch {
         } else if (!roster.lineup().contains(failure.node())) {
             log.end(failure, time(), "Node " + failure.node() + " has been retired");
         } else if (isBack(failure, failure.node(), now)) {
-            log.end(failure, time(), "Node " + failure.node() + " is up again");
+            String finding = failure.cause() == Cause.SILENCE
+                    ? explainSilence(failure, roster.live(failure.node()).orElseThrow())
+                    : "";
+            log.end(failure, time(), "Node " + failure.node() + " is up again", finding);
         }
+    }
+
+    /** All silences look alike from outside, but the node can tell afterwards which kind it was. */
+    private String explainSilence(Failure silence, Report report) {
+        if (report.incarnation() != silence.incarnation()) {
+            return "It came back as a new process.";
+        }
+        Timings.Stall stall = report.timings().lastStall();
+        return stall != null && time() - stall.ageMillis() > silence.beganAt() + herald.roundMillis()
+                ? "Its process was paused for " + Failure.inSeconds(stall.millis()) + "."
+                : "Its process noticed no pause, which points to the network.";
     }
 
     private boolean isBack(Failure failure, int other, Diagnosis now) {

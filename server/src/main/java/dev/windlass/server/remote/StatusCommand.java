@@ -33,10 +33,14 @@ public final class StatusCommand extends RemoteCommand {
                             .filter(Objects::nonNull)
                             .collect(Collectors.joining("  ")));
         }
-        Stream.concat(
-                        status.failures().stream().limit(LATEST_FAILURES),
-                        status.failures().stream().skip(LATEST_FAILURES).filter(failure -> failure.endedAt() == null))
-                .forEach(failure -> print(failure.endedAt() == null ? "ongoing" : "past", describe(failure)));
+        status.failures().stream()
+                .filter(failure -> failure.endedAt() == null)
+                .forEach(failure -> print("ongoing", describe(failure)));
+        // A restart of all nodes would otherwise hide the failure that led to it.
+        status.failures().stream()
+                .filter(failure -> failure.endedAt() != null && !failure.cause().equals("planned_stop"))
+                .limit(LATEST_FAILURES)
+                .forEach(failure -> print("past", describe(failure)));
         return status.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 

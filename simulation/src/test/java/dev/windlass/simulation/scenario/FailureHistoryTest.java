@@ -51,6 +51,7 @@ class FailureHistoryTest {
             Runnable cure = inflict(cause, victim);
             s.world.sleep(OUT_MILLIS);
             assertThat(failures()).singleElement().matches(failure -> !failure.isOver());
+            String detail = failures().getFirst().detail();
             cure.run();
             settle();
 
@@ -61,7 +62,7 @@ class FailureHistoryTest {
             assertThat(failure.cost().partitions()).isEqualTo(s.partitions / s.nodes);
             assertThat(failure.cost().recoveryMillis()).isBetween(1L, cause == Cause.CRASH ? 1_000L : OUT_MILLIS);
             assertThat(failure.cost().worstLagMillis()).isEqualTo(worstLagDuring(failure));
-            assertThat(logLines("WARN")).singleElement().asString().contains(failure.detail());
+            assertThat(logLines("WARN")).singleElement().asString().contains(detail);
             assertThat(logLines("is up again")).singleElement().asString().contains(failure.costInWords());
         });
     }
@@ -117,6 +118,27 @@ class FailureHistoryTest {
 
             assertThat(failures()).extracting(Failure::node).isEqualTo(alone);
             assertThat(logLines("has fallen silent")).hasSize(1);
+            assertThat(failures().getFirst().detail()).endsWith("points to the network.");
+        });
+    }
+
+    @Test
+    void theEndOfASilenceTellsAPauseFromAPowerCut() {
+        s.run(() -> {
+            int victim = worker();
+            Runnable resume = inflict(Cause.SILENCE, victim);
+            s.world.sleep(OUT_MILLIS);
+            resume.run();
+            settle();
+            s.cluster.process(victim).kill();
+            s.world.sleep(OUT_MILLIS);
+            s.cluster.start(victim);
+            settle();
+
+            assertThat(failures()).extracting(Failure::cause).containsExactly(Cause.SILENCE, Cause.SILENCE);
+            assertThat(failures().getFirst().detail()).containsPattern("was paused for 12\\.\\d s");
+            assertThat(failures().getLast().detail()).endsWith("came back as a new process.");
+            assertThat(logLines("is up again")).first().asString().contains("was paused");
         });
     }
 
