@@ -8,6 +8,7 @@ import dev.windlass.bench.command.LookupsCommand;
 import dev.windlass.bench.command.ManualCommand;
 import dev.windlass.bench.command.PreloadCommand;
 import dev.windlass.bench.command.ReadsCommand;
+import dev.windlass.bench.command.SizingCommand;
 import dev.windlass.bench.command.VerifyCommand;
 import dev.windlass.bench.command.WallCommand;
 import dev.windlass.bench.http.RequestFailure;
@@ -36,6 +37,7 @@ import picocli.CommandLine.TypeConversionException;
             WallCommand.class,
             ReadsCommand.class,
             LookupsCommand.class,
+            SizingCommand.class,
             FileCommands.Ingest.class,
             FileCommands.Replay.class,
             FileCommands.Components.class,

@@ -55,7 +55,7 @@ final class TrafficOptions {
     @Option(names = "--seed", description = "Chooses the links and the ids.")
     long seed = 1;
 
-    @Option(names = "--ids", description = "integer, or text of 20 bytes.")
+    @Option(names = "--ids", description = "integer, text (20 bytes), uuid (36) or sha256 (64).")
     Spelling spelling = Spelling.INTEGER;
 
     @Option(names = "--encoding", description = "binary, csv or ndjson. Default: binary, or csv for text ids.")
@@ -80,7 +80,7 @@ final class TrafficOptions {
                 new Traffic.Preload(preload, preloadLinks == null ? links : preloadLinks),
                 shapes,
                 links);
-        Encoding usual = spelling == Spelling.TEXT ? Encoding.CSV : Encoding.BINARY;
+        Encoding usual = spelling == Spelling.INTEGER ? Encoding.BINARY : Encoding.CSV;
         return new Batches(
                 Plan.of(traffic, spelling, window.toMillis(), startMs), encoding == null ? usual : encoding, batch);
     }

@@ -50,6 +50,16 @@ public record ClusterClient(Nodes nodes) {
         return recovered ? status.path("coordinator").intValueOpt() : OptionalInt.empty();
     }
 
+    /** Returns the pages that the fullest node would need after the loss of another, which is what counts against its memory. */
+    public long neededMemoryBytes() throws InterruptedException {
+        return read("/v1/status")
+                .required("budgets")
+                .valueStream()
+                .filter(budget -> budget.required("resource").asString().equals("memory"))
+                .mapToLong(budget -> budget.required("needed_bytes").asLong())
+                .sum();
+    }
+
     private static boolean isWhole(JsonNode status) {
         return status.required("ready").asBoolean()
                 && status.required("fully_replicated").asBoolean();
