@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 final class Budget {
     private static final Logger LOG = LoggerFactory.getLogger(Budget.class);
 
-    /** A review reads every node's report, so it is not made for each. */
-    private static final long REVIEW_MILLIS = 100;
-
     /**
      * Input mostly needs less than is set aside for it, and a pass holds pages until they are spilled. So a lack of room is a shortage
      * only once no input has run for this long.
@@ -86,7 +83,8 @@ final class Budget {
                 sinceProgress.restart();
             }
         }
-        if (sinceReview.isWithin(REVIEW_MILLIS) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {
+        // A review reads every node's report, so it is not made for each.
+        if (sinceReview.isWithin(Coordinator.TICK_MILLIS) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {
             return;
         }
         sinceReview.restart();

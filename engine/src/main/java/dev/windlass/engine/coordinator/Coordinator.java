@@ -37,7 +37,7 @@ final class Coordinator {
 
     private static final String NO_LEASE = "The coordinator cannot reach a majority of the voters";
     private static final long RENEW_MILLIS = 400;
-    private static final long TICK_MILLIS = 100;
+    static final long TICK_MILLIS = 100;
 
     /** A coordinator that cannot write for this long falls silent, since it has probably been replaced. */
     private static final long SILENT_AFTER_MILLIS = 3_000;
