@@ -67,8 +67,8 @@ public final class WindowCloser {
     private long now;
     private long clusterTime;
 
-    /** The last moment at which something other than the wait for retries kept the window from being published. */
-    private long blockedAt;
+    /** For how long in all, since a window fell due, nothing but the wait for retries has kept it from being published. */
+    private long retryWaitMillis;
 
     /** Goes on from what an earlier coordinator has saved, if anything. The cluster's time must be known. */
     public WindowCloser(NodeContext node, Observer observer, ClientPorts ports, Delays.@Nullable Saved inherited) {
@@ -85,7 +85,6 @@ public final class WindowCloser {
         this.now = saved.now();
         this.clusterTime = saved.clusterTime();
         this.state = new IngestDown(now);
-        this.blockedAt = attendance.now();
         delays.noteOutage(now, attendance.now());
     }
 
@@ -135,14 +134,14 @@ public final class WindowCloser {
         if (ready == overdue) {
             state = new AwaitingRetries();
         } else if (!(state instanceof Confirming asked) || asked.below() <= overdue) {
-            state = new Confirming(observer.probe(), ready, retryWaitMillis());
+            state = new Confirming(observer.probe(), ready, retryWaitMillis);
         } else {
             long confirmed = Math.min(Math.min(ready, asked.below()), confirmedBelow(present, asked.sequence()));
             if (confirmed > overdue) {
                 return close(firstOpen, firstHeld, confirmed, asked.retryWaitMillis());
             }
         }
-        return overdue > firstOpen ? close(firstOpen, firstHeld, overdue, retryWaitMillis()) : Optional.empty();
+        return overdue > firstOpen ? close(firstOpen, firstHeld, overdue, retryWaitMillis) : Optional.empty();
     }
 
     /** Says why a window is open although its grace is over. */
@@ -172,11 +171,17 @@ public final class WindowCloser {
                     .reduce(now - unwatchedSince, Math::min);
             delays.endOutageAt(now - acceptingMillis);
         }
-        if (!members.stream().allMatch(report -> report.loop().ready())
-                || !plan.members().stream().allMatch(member -> present.get(member.node()))) {
-            blockedAt = now;
+        if (state instanceof NotDue) {
+            retryWaitMillis = 0;
+        } else if (up && !(state instanceof IngestDown) && couldPublish(plan, members, present)) {
+            retryWaitMillis += now - before;
         }
         return up;
+    }
+
+    private static boolean couldPublish(Plan plan, List<Report> members, BitSet present) {
+        return members.stream().allMatch(report -> report.loop().ready())
+                && plan.members().stream().allMatch(member -> present.get(member.node()));
     }
 
     /** Brings the delays up to the present, by what the nodes see of their clients. */
@@ -247,19 +252,14 @@ public final class WindowCloser {
 
     private Optional<Close> stay(State next) {
         state = next;
-        blockedAt = now;
         return Optional.empty();
     }
 
-    private Optional<Close> close(long firstOpen, long firstHeld, long below, long retryWaitMillis) {
+    private Optional<Close> close(long firstOpen, long firstHeld, long below, long waitedMillis) {
         if (below <= firstOpen || below > firstHeld || below > settings.windowOf(clusterTime - graceMillis)) {
             throw new IllegalStateException("Window " + (below - 1) + " is closed already, held, or not due");
         }
-        return Optional.of(new Close(below, clusterTime, retryWaitMillis));
-    }
-
-    private long retryWaitMillis() {
-        return state instanceof NotDue ? 0 : now - blockedAt;
+        return Optional.of(new Close(below, clusterTime, waitedMillis));
     }
 
     /** Returns the first window that is younger than an age. */

@@ -172,6 +172,20 @@ class NeverLateTest {
     }
 
     @Test
+    void theWaitBeforeAnotherNodesShortPauseIsCountedToo() {
+        s.nodes = 8;
+        run(() -> {
+            strike(Failure.CRASH, due - 800, false);
+            sleepUntil(due + 1_300);
+            s.cluster.process(5).pause();
+            s.world.sleep(700);
+            s.cluster.process(5).resume();
+
+            assertThat(lagWithoutRetryWaitMillis()).isBetween(0L, 1_000L);
+        });
+    }
+
+    @Test
     void stragglersAfterAWorkersCrashAddOnlyToThatWait() {
         s.nodes = 7;
         run(() -> {
