@@ -33,3 +33,19 @@ the end were compared with a union-find's.
 | `ingest` of a million rows | 62 MB | Exact, after 29 minutes. Half way, each node had 54 MB of live heap. |
 
 The time goes to the barriers of each window's loop, at 500 to 600 windows a second.
+
+## How fast it can go
+
+The aim is 20,000 windows a second, and we are a hundred times short of it. These figures are for `bench replay` on `soc-sign-bitcoinotc.csv` in one-minute
+windows, on four cores of a busy machine. Five nodes of 1 GB took its first 8,000 rows, which make 7,105 windows, and the two builds ran in turn. The last window's labels were exact in every run.
+
+| | Seconds | Windows a second |
+|---|---|---|
+| five nodes, `d7ed311` | 42, 41, 45 | 160 to 175 |
+| five nodes, now | 55, 53, 58 | 122 to 135 |
+| one node, now, all 31,467 windows, one run | 16 | 1,930 |
+
+The profile of one of the five is flat: a quarter to a third is the compiler, as much is the network's threads, and the job is a few per cent. No one function explains the loss
+against `d7ed311`; the compiler's share rose from 25% to 34%. A window of one link takes four or five barriers of 20 frames each, and needs the window before it, so the 50 µs that the aim allows
+are less than one round trip. Tuning cannot reach it. One node would have to fetch the state that a whole batch of windows touches, run them alone, and hand the changes back. That is not built, and the
+last row suggests that it would gain ten times, not a hundred.
