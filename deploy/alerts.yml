@@ -75,8 +75,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Node {{ $labels.node }} has failed ({{ $labels.cause }}). 'windlass status' says whether it is back, and what that cost."}
 
+      # After each restart in turn, all nodes check their copies.
       - alert: WindlassNodeNotUp
-        expr: max by (node) (windlass_cluster_node_not_up) == 1
+        expr: |
+          max by (node) (
+            windlass_cluster_node_not_up{state!="recovering"}
+              or (windlass_cluster_node_not_up unless on () windlass_cluster_recent_failures{cause="planned_stop"})) == 1
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Node {{ $labels.node }} has not been up for five minutes. 'windlass status' says why."}

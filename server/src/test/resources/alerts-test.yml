@@ -37,6 +37,7 @@ tests:
       - {series: 'windlass_cluster_fully_replicated', values: '0x120 1x40'}
       - {series: 'windlass_cluster_partitions_without_standby', values: '8x120 0x40'}
       - {series: 'windlass_cluster_recent_failures{node="1", cause="planned_stop"}', values: '1x150 stale'}
+      - {series: 'windlass_cluster_node_not_up{node="0", state="recovering"}', values: '1x120 stale'}
       - {series: 'windlass_release_info{release="old"}', values: '1x120 stale'}
       - {series: 'windlass_release_info{release="new"}', values: '1x160'}
     promql_expr_test:
