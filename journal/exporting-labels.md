@@ -69,3 +69,17 @@ give more than 5 million. Two explanations are open. The slowest export is also 
 two processes where the others use one. Running them in another order would tell these apart.
 
 The windows that we sampled during exports were published at most 40 ms after they were due.
+
+## On four cores, with bounded memory
+
+Three nodes and `curl` shared four cores, with 7 million accounts and no ingest. Two clusters took turns six times, and the first turn is left out as a warm-up. Their
+sorted exports were the same.
+
+| Million rows a second | `d7ed311` | With one account for the heap, and reads from any copy |
+|---|---|---|
+| `--memory 2g` | 6.5 to 8.0 | 4.9 to 5.5 |
+| `--memory 4g` | 7.6 to 8.7 | 6.9 to 7.9 |
+
+Small nodes have lost a quarter. The likely cause is that an export now reads only as many streams at once as would fit four times into the exports' share of the heap.
+The target of 10 million is missed by both. In a profile of the node that was called, climbing to the roots and the queries each took about a fifth, spelling numbers
+17% and sending 9%, so no single change would close the gap.

@@ -12,7 +12,8 @@ its connection, and ids such as `..` and `a/b` in a path.
 Only Jetty's core API was built, so this is an argument and not a measurement. Helidon SE runs every request on a virtual
 thread, which would put decoding on the heartbeats' carriers unless each heavy step hopped to another pool. With Jetty a
 request gets a platform thread, which the operating system pre-empts. The price is a thread for each waiting call, hence
-the limit of 1,024. A node that had served a few requests had 7 HTTP threads.
+the limit of 1,024. A node that had served a few requests had 7 HTTP threads. The lookup of one account has since
+[lost its thread](lookups-without-a-thread.md).
 
 Jetty's source was not at hand, so each assumption about it became a test on a raw socket (`ProtocolTest`, `ReadTest`).
 

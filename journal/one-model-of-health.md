@@ -28,6 +28,8 @@ That missed the predecessor's own last commit. It can land, and be shown by the 
 read the window before from that writer. Keeping the successor silent for the lease would have cost every failover 1.5 s of reads. Instead a
 read waits for the commit that is being written when it arrives.
 
+Both waits have since gone, because readers now [ask a majority of the voters](reads-without-a-leader.md) and no answer rests on the lease.
+
 The network reports only a refusal that follows an established connection. I first meant to report every refusal, which would also
 tell a new coordinator about nodes that died earlier. But a voter whose outgoing connections are all rejected would then depose
 every coordinator in turn.

@@ -1,5 +1,7 @@
 # How long a read takes
 
+Two later designs replaced parts of this one: [reads without a leader](reads-without-a-leader.md) and [lookups without a thread](lookups-without-a-thread.md).
+
 Until the last section, all times are from eight cores of a shared 32-core virtual machine, whose other cores were busy.
 
 ## One account's lookup
