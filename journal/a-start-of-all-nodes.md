@@ -54,3 +54,33 @@ could work that out from the free space, but a copy that is half made has used s
 
 A handover waited for a moment just after a commit, or for 30 s. A held window has no commit, so each node waited 30 s to leave and 30 s to return. A window that is due
 and held now counts as such a moment. A hold on a window that is not yet due does not, since a Kafka source always has one.
+
+## Measured
+
+All of this is from local processes on one machine, with their files in the page cache. It has not been repeated on 25 machines. Nodes were killed with SIGKILL, started
+again at once, and had their [ahead-of-time cache](an-ahead-of-time-cache.md). The state came from `windlass bench` with `--preload`.
+
+| Nodes | Accounts | What | Result |
+|---|---|---|---|
+| one on two cores, 8 partitions | 77 million, which is about a machine's share of 2 billion | until lookups answer, twice | 6.1 s each |
+| three on four cores | 34 million | the same, four times | 4.4 to 4.6 s, and 6.5 to 7.6 s on `d7ed311` |
+| the same, with all local copies deleted | 34 million | the same, three times | 5.8 to 6.1 s, and 17.0 to 17.4 s on `d7ed311` |
+| three on four cores | 10 million | the same, three times each with 3 and with 1,001 windows kept | 3.9 to 4.0 s, and 4.0 s |
+
+Seven nodes of `1200m` then shared four cores, with 28 partitions, 30 million accounts, 30,000 links and 50 lookups a second. All answers were exact, and no link was rejected.
+
+| Fault | Result |
+|---|---|
+| A node came back with an empty disk. | It had its partitions after 3.4 s, and every partition had a standby after 9.8 s. |
+| All were killed 45 s later. | One plan, ready after 11.2 s, and a worst lag of 11.0 s. |
+| Another lost its disk, and all were killed 6 s later, while two partitions had no standby. | One plan, ready after 12.5 s, and a worst lag of 8.2 s. One more plan evened out the partitions. |
+
+No node was dropped, and no budget ran short. The first plan came after 9 s both times, because seven JVMs were starting on four cores.
+
+## What still feeds on itself
+
+Seven nodes with TLS were ready after 14 s on four cores. On one core they took 115 s, and a new cluster was not ready after 120 s. The voters' leader found its commits slow and
+gave way, which it does at most once a minute. But so did each successor, every election took 6 s, and each was followed by new TLS sessions.
+
+A rest that all voters share would end that. We did not build it, because a leader that really becomes slow soon after another has crashed would then stay for up to a minute. The
+successor would have to learn that its predecessor gave way, and did not fail.

@@ -1,6 +1,6 @@
 # What pages and standbys cost in processor time
 
-This is open. The cost is measured, and none of the ideas below has been tried.
+This records the cost as it was first measured. Archives now [ship their blocks](smaller-and-rarer-images.md#packing), which was the third idea below.
 
 `taskset -c 0-7 ./windlass bench manual` took 5.1 to 6.9 CPU-seconds for a window on 0.2.0 (3271256), and 8.8 to 9.5 at 147539b.
 A profile of both, in samples for each window:

@@ -10,7 +10,7 @@ The first costs nothing in quiet times. The second costs memory or disk, and the
 One mechanism covers all three, and `windlass node --standbys` chooses.
 
 - `none`: the partitions are scattered over the survivors, which replay their journals from the ledgers.
-- `on_disk`: scattered in the same way, but each goes to a node that has kept an [image](state-in-pages.md) and a tail of it.
+- `on_disk`: scattered in the same way, but each goes to a node that has kept an [image](state-in-pages.md) and a tail of it. Tails have [since gone](smaller-and-rarer-images.md).
 - `in_memory`: that node has the pages loaded, and applies the journal as it is written.
 
 We ran each once at `353112c`, on 25 machines with 2 billion accounts, 400,000 links and 300 lookups a second of the skewed payments traffic, and

@@ -21,6 +21,7 @@ checked and names the journal record that it ends at. The price is that only a n
 [standbys](standbys-or-scattered-restore.md). A partition that loses owner and standby together is still replayed, in a time that grows with its kept windows.
 
 Pages hold no addresses, and the hash index is in pages too. Rebuilding the index was most of what a load would otherwise cost.
+Images have [since](smaller-and-rarer-images.md) been packed, and have lost their index and their tail. The figures below are from before that.
 
 ## What we measured, and guessed wrong
 

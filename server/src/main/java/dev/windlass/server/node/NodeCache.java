@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The JVM's ahead-of-time cache for nodes, which saves a start almost half of its time. It is tied to one JDK, so a release cannot
+ * The JVM's ahead-of-time cache for nodes, which saves a start most of its class loading. It is tied to one JDK, so a release cannot
  * carry it. The launcher tells a node that has none where it belongs, and {@code windlass warm-up} makes it.
  */
 final class NodeCache {
