@@ -75,6 +75,10 @@ A sync opens the file anew, so that it never races with the closing of a descrip
 inode has stayed in memory, which the store's own descriptor ensures for the 512 ledgers that were used last. Beyond those, such an error could cost one copy
 until the periodic check finds it.
 
+Whole clusters of one and of three nodes were also killed under load, eight times each. A preloaded library had logged what each sync of the store covered,
+and the rest was then cut off, zeroed or deleted. Before two of the kills, one node's syncs failed for 0.4 s. No acknowledged link was lost. That simulates
+a power cut for the store alone, since the voters' files were left as they were.
+
 ## The upgrade
 
 The import finds entries in the old journals and logs by their length, ledger id and checksum, so it needs neither RocksDB nor the old layout. It was
