@@ -15,10 +15,10 @@ import dev.windlass.components.common.AccountLayout;
  * OWN_LABEL                        size - 1         newest of its groups
  * INTEGER_LABEL  the label         size - 1         newest of its groups
  * TEXT_LABEL     slot of the text  size - 1         newest of its groups
- * ATTACHED       parent's address  row of its hook  none, or after an old hook its former ring
+ * ATTACHED       parent's address  row of its hook  none if it was alone
  * </pre>
  *
- * <p>A bit above the hook's row says that the account was the root of a ring, which its {@linkplain Joins hook} names.
+ * <p>An account that was the root of a ring refers to row 0, and its {@linkplain Joins hook} names the ring. After an old hook it refers to the ring itself.
  *
  * <p>So a new row of zeros is a component of one. An attached account's parent never changes, and its hook only
  * within that window. The parent is the root that survived that pass, which was at least half its size, so the depth is logarithmic.
@@ -50,7 +50,6 @@ public final class Forest {
     private static final long MAX_NUMBER = (1L << (KIND_SHIFT - REFERENCE_BITS)) - 1;
 
     private static final long REFERENCE_MASK = (1 << REFERENCE_BITS) - 1;
-    private static final long WAS_RING = 1L << (KIND_SHIFT - 1);
 
     public static final AccountLayout LAYOUT = new AccountLayout() {
         @Override
@@ -115,7 +114,7 @@ public final class Forest {
 
     /** Tells from an attached account's state whether it was the root of several accounts. */
     static boolean wasRing(long state) {
-        return (state & (WAS_RING | REFERENCE_MASK)) != 0;
+        return (state & REFERENCE_MASK) != 0;
     }
 
     /** Adds a row whose key is the label that a root has, or had, with this value and state. */
@@ -153,7 +152,7 @@ public final class Forest {
 
     /** {@code wasRing} is 1 or 0. */
     static long attachedState(long hook, long wasRing) {
-        return (long) ATTACHED << KIND_SHIFT | wasRing * WAS_RING | hook << REFERENCE_BITS;
+        return (long) ATTACHED << KIND_SHIFT | hook << REFERENCE_BITS | wasRing;
     }
 
     /** Packs a number of 34 bits, and a slot or row of 28 bits, or {@link #NONE}. */
