@@ -51,18 +51,17 @@ final class HalfLinks {
      */
     static void addEdges(Superstep step, int partition, Rows own, Rows others) {
         OwnAccounts accounts = new OwnAccounts(step, partition);
-        long horizon = Horizon.of(step);
         for (Rows links : step.inbox(CHANNEL)) {
             own.reserve(links.size() / 2);
             others.reserve(links.size() / 2);
-            addEdges(links, accounts, horizon, own, others);
+            addEdges(links, accounts, own, others);
         }
     }
 
-    private static void addEdges(Rows links, OwnAccounts accounts, long horizon, Rows own, Rows others) {
+    private static void addEdges(Rows links, OwnAccounts accounts, Rows own, Rows others) {
         int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
         for (int row = 0; row < slots.length; row++) {
-            long near = accounts.end(slots[row], links.get(row, TIME) > horizon);
+            long near = accounts.end(slots[row], links.get(row, TIME));
             long far = links.get(row, KNOWN_END);
             if (!Handle.isSameAccount(near, far)) {
                 long account = accounts.address(slots[row]);

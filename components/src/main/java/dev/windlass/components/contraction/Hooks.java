@@ -82,8 +82,7 @@ final class Hooks {
      */
     void acceptProposals(Superstep step, Rows own, Rows passedOn) {
         Table forest = step.table(Forest.ACCOUNTS);
-        long horizon = Horizon.of(step);
-        int firstHook = Joins.firstOfWindow(step);
+        Horizon.Earlier horizons = new Horizon.Earlier(step);
         Outbox askers = step.outbox(PointerJumping.ANSWERS);
         List<Rows> batches = new ArrayList<>(List.of(own));
         step.inbox(PROPOSALS).forEach(batches::add);
@@ -91,7 +90,7 @@ final class Hooks {
         Rows early = new Rows(Edge.WIDTH);
         for (Rows proposals : batches) {
             long[] aboves = Handle.storedAbove(forest, proposals);
-            passAttached(proposals, aboves, forest, horizon, firstHook, passedOn, early);
+            passAttached(proposals, aboves, forest, horizons, passedOn, early);
             offerAll(proposals, aboves, passedOn, askers);
         }
         load(step, early);
@@ -211,15 +210,15 @@ final class Hooks {
         jumping.reserve(proposals);
     }
 
-    /** Passes on the edges that are later than an attached account's hook. Those that may not be are {@code early}. */
+    /** Passes on the edges that are later than an attached account's {@link Horizon}. Those that may not be are {@code early}. */
     private static void passAttached(
-            Rows proposals, long[] aboves, TableView forest, long horizon, int firstHook, Rows passedOn, Rows early) {
+            Rows proposals, long[] aboves, TableView forest, Horizon.Earlier horizons, Rows passedOn, Rows early) {
         for (int row = 0; row < aboves.length; row++) {
             long near = proposals.get(row, Edge.NEAR);
             if (Handle.isSameAccount(aboves[row], near)) {
                 continue;
             }
-            if (proposals.get(row, Edge.TIME) > horizon || Forest.hook(forest, Keys.addressIndex(near)) < firstHook) {
+            if (proposals.get(row, Edge.TIME) > horizons.joinedBy(Forest.hook(forest, Keys.addressIndex(near)))) {
                 passOn(aboves[row], proposals, row, passedOn);
             } else {
                 early.addCopy(proposals, row);

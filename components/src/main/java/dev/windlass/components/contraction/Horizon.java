@@ -7,15 +7,21 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
+import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.RowSearch;
+import java.util.Arrays;
 
 /**
- * The latest time of any link that an earlier pass over this window has taken. A later link cannot displace a stored hook. So
- * its edge goes from an attached account straight to the parent, and no hook is read from the disk. Most live traffic is later.
+ * A pass's <em>horizon</em> is the latest time of any link that it or an earlier pass over the window has taken. An account is joined to its
+ * parent by the horizon of the pass that stored its hook. So a later edge goes straight to the parent, and no hook is read from the disk. Most
+ * traffic is later than all but the last few passes.
  */
 final class Horizon {
     static final Aggregate LATEST_TIME = Aggregate.max("latest-time");
 
+    // The table has a row for each pass: its horizon, and the row of the Joins after its last.
     private static final int TIME = 1;
+    private static final int HOOKS_END = 2;
 
     /** The latest time in this pass, once all partitions have told theirs. */
     private final Rows latestOfPass;
@@ -24,9 +30,29 @@ final class Horizon {
         latestOfPass = context.rows("latest-time", 1);
     }
 
-    static long of(LoopPhase phase) {
-        Table table = table(phase);
-        return table.size() == 0 ? Long.MIN_VALUE : table.get(0, TIME);
+    /** The horizons of the earlier passes. */
+    static final class Earlier {
+        private final int firstHookOfWindow;
+        private final long[] times;
+        private final long[] hooksEnds;
+
+        Earlier(LoopPhase phase) {
+            Table table = table(phase);
+            firstHookOfWindow = Joins.firstOfWindow(phase);
+            times = new long[table.size()];
+            hooksEnds = new long[table.size()];
+            Arrays.setAll(times, pass -> table.get(pass, TIME));
+            Arrays.setAll(hooksEnds, pass -> table.get(pass, HOOKS_END));
+        }
+
+        /** Returns a time by which the account with that hook was joined to its parent. */
+        long joinedBy(int hook) {
+            if (hook < firstHookOfWindow) {
+                return Long.MIN_VALUE;
+            }
+            int pass = RowSearch.firstMatch(0, times.length, other -> hooksEnds[other] > hook);
+            return pass < times.length ? times[pass] : Long.MAX_VALUE;
+        }
     }
 
     /** For the superstep after the entry, in which partitions contribute to {@link #LATEST_TIME}. */
@@ -34,20 +60,23 @@ final class Horizon {
         latestOfPass.add(step.aggregated(LATEST_TIME));
     }
 
-    /** Returns the next pass's horizon. */
+    /** Returns this pass's horizon. */
     long next(LoopPhase phase) {
-        return latestOfPass.isEmpty() ? of(phase) : Math.max(of(phase), latestOfPass.get(0, 0));
+        Table table = table(phase);
+        long last = table.size() == 0 ? Long.MIN_VALUE : table.get(table.size() - 1, TIME);
+        return latestOfPass.isEmpty() ? last : Math.max(last, latestOfPass.get(0, 0));
     }
 
+    /** Comes after the pass has stored its hooks. */
     void finish(Finish finish) {
-        long next = next(finish);
-        if (next > of(finish)) {
+        if (!latestOfPass.isEmpty()) {
+            long horizon = next(finish);
             Table table = table(finish);
-            table.set(table.insert(0), TIME, next);
+            table.setPair(table.insert(table.size()), TIME, horizon, Joins.next(finish));
         }
     }
 
     private static Table table(LoopPhase phase) {
-        return phase.windowTable("horizon", TIME + 1);
+        return phase.windowTable("horizons", HOOKS_END + 1);
     }
 }

@@ -64,7 +64,7 @@ final class Intake {
         OwnAccounts accounts = new OwnAccounts(step, context.partition());
         long links = 0;
         for (Rows batch : step.inbox(LINKS)) {
-            forward(batch, accounts, Horizon.of(step), new HalfLinks(step));
+            forward(batch, accounts, new HalfLinks(step));
             links += batch.size();
         }
         return links;
@@ -106,14 +106,14 @@ final class Intake {
         }
     }
 
-    private static void forward(Rows links, OwnAccounts accounts, long horizon, HalfLinks onward) {
+    private static void forward(Rows links, OwnAccounts accounts, HalfLinks onward) {
         int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
         for (int row = 0; row < slots.length; row++) {
             long dst = links.get(row, DST_KEY);
             long time = links.get(row, TIME);
             onward.send(
                     dst,
-                    accounts.end(slots[row], time > horizon),
+                    accounts.end(slots[row], time),
                     accounts.address(slots[row]) | Edge.SRC_BIT,
                     time,
                     LinkRows.tieBreaker(links.get(row, 0), dst, links, row),

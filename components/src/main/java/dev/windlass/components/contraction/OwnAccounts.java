@@ -6,18 +6,17 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
-import dev.windlass.components.contraction.store.Joins;
 
 /** One partition's accounts as the earlier passes left them, for the ends of links. It is valid for one superstep. */
 final class OwnAccounts {
     private final int partition;
     private final Table accounts;
-    private final int firstHookOfWindow;
+    private final Horizon.Earlier horizons;
 
     OwnAccounts(Superstep step, int partition) {
         this.partition = partition;
         accounts = step.table(Forest.ACCOUNTS);
-        firstHookOfWindow = Joins.firstOfWindow(step);
+        horizons = new Horizon.Earlier(step);
     }
 
     /** Returns the slot of the id that is each row's key. An id that is new gets one. */
@@ -30,13 +29,19 @@ final class OwnAccounts {
     }
 
     /** Returns where an account's link starts: the highest handle that is known to be joined to it by earlier links. */
-    long end(int slot, boolean isPastHorizon) {
+    long end(int slot, long time) {
         long state = Forest.state(accounts, slot);
         if (Forest.isRoot(state)) {
             return Handle.ofRoot(address(slot), state);
         }
-        return isPastHorizon || Forest.hookIn(state) < firstHookOfWindow
+        return time > horizons.joinedBy(Forest.hookIn(state))
                 ? Handle.ofParent(Forest.parent(accounts, slot), state)
                 : Handle.ofAttached(address(slot), state);
+    }
+
+    /** Returns the time after which all of an account's links have the same {@link #end}. */
+    long horizon(int slot) {
+        long state = Forest.state(accounts, slot);
+        return Forest.isRoot(state) ? Long.MIN_VALUE : horizons.joinedBy(Forest.hookIn(state));
     }
 }

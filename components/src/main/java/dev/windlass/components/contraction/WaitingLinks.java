@@ -19,13 +19,14 @@ final class WaitingLinks {
     static final Channel QUESTIONS = Channel.byKey("questions", 2);
 
     /** Where the answer goes, and the fields below. */
-    static final Channel ANSWERS = Channel.byAddress("answers", 4);
+    static final Channel ANSWERS = Channel.byAddress("answers", 5);
 
     private static final int ADDRESS = 1;
 
-    // Where the account's links start, if they are past the horizon and if they are not.
+    // Where the account's links start, if they are past its horizon and if they are not.
     private static final int LATE_END = 2;
     private static final int EARLY_END = 3;
+    private static final int HORIZON = 4;
 
     // A waiting link has these two after its own fields.
     private static final int SRC_QUESTION = LinkRows.WIDTH;
@@ -73,16 +74,14 @@ final class WaitingLinks {
             return 0;
         }
         Rows answers = inOrderOfQuestions(step);
-        long horizon = Horizon.of(step);
         HalfLinks onward = new HalfLinks(step);
         int sent = 0;
         for (int link = 0; link < links.size(); link++) {
-            int endField = LinkRows.time(links, link) > horizon ? LATE_END : EARLY_END;
             if (links.get(link, SRC_QUESTION) == NOT_ASKED || links.get(link, DST_QUESTION) == NOT_ASKED) {
-                sendOn(link, answers, endField, onward);
+                sendOn(link, answers, onward);
                 sent++;
             } else {
-                addEdge(link, answers, endField, edges);
+                addEdge(link, answers, edges);
             }
         }
         links.clear();
@@ -91,11 +90,16 @@ final class WaitingLinks {
 
     private static void answer(Rows questions, OwnAccounts accounts, Outbox askers, @Nullable Rows smallPassEnds) {
         int[] slots = accounts.slotsOf(questions);
+        Rows answer = new Rows(ANSWERS.width());
         for (int row = 0; row < slots.length; row++) {
-            long earlyEnd = accounts.end(slots[row], false);
+            long horizon = accounts.horizon(slots[row]);
+            long lateEnd = accounts.end(slots[row], Long.MAX_VALUE);
+            long earlyEnd = horizon == Long.MIN_VALUE ? lateEnd : accounts.end(slots[row], horizon);
+            answer.truncate(0);
+            answer.add(questions.get(row, Endpoints.REPLY_TO), accounts.address(slots[row]), lateEnd, earlyEnd);
             // A small pass's traces start before any link's time is known here, and so take no short cut.
-            long lateEnd = smallPassEnds == null ? accounts.end(slots[row], true) : earlyEnd;
-            askers.send(questions.get(row, Endpoints.REPLY_TO), accounts.address(slots[row]), lateEnd, earlyEnd);
+            answer.set(0, HORIZON, smallPassEnds == null ? horizon : Long.MAX_VALUE);
+            askers.sendCopy(answer, 0);
             if (smallPassEnds != null) {
                 smallPassEnds.add(earlyEnd);
             }
@@ -110,20 +114,25 @@ final class WaitingLinks {
                 while (ordered.size() <= question) {
                     ordered.add();
                 }
-                ordered.set(question, ADDRESS, answers.get(row, ADDRESS));
-                ordered.set(question, LATE_END, answers.get(row, LATE_END));
-                ordered.set(question, EARLY_END, answers.get(row, EARLY_END));
+                for (int field = ADDRESS; field <= HORIZON; field++) {
+                    ordered.set(question, field, answers.get(row, field));
+                }
             }
         }
         return ordered;
     }
 
-    private void sendOn(int link, Rows answers, int endField, HalfLinks onward) {
+    private long end(int link, Rows answers, int question) {
+        return answers.get(
+                question, LinkRows.time(links, link) > answers.get(question, HORIZON) ? LATE_END : EARLY_END);
+    }
+
+    private void sendOn(int link, Rows answers, HalfLinks onward) {
         boolean knowsSrc = links.get(link, SRC_QUESTION) != NOT_ASKED;
         int known = (int) links.get(link, knowsSrc ? SRC_QUESTION : DST_QUESTION);
         onward.send(
                 (knowsSrc ? LinkEnd.DST : LinkEnd.SRC).key(links, link),
-                answers.get(known, endField),
+                end(link, answers, known),
                 answers.get(known, ADDRESS) | (knowsSrc ? Edge.SRC_BIT : 0),
                 LinkRows.time(links, link),
                 LinkRows.tieBreaker(links, link),
@@ -131,11 +140,11 @@ final class WaitingLinks {
                 link);
     }
 
-    private void addEdge(int link, Rows answers, int endField, Rows edges) {
+    private void addEdge(int link, Rows answers, Rows edges) {
         int src = (int) links.get(link, SRC_QUESTION);
         int dst = (int) links.get(link, DST_QUESTION);
-        long near = answers.get(src, endField);
-        long far = answers.get(dst, endField);
+        long near = end(link, answers, src);
+        long far = end(link, answers, dst);
         if (!Handle.isSameAccount(near, far)) {
             int edge = edges.add(near, far, answers.get(src, ADDRESS) | Edge.SRC_BIT, answers.get(dst, ADDRESS));
             edges.set(edge, Edge.TIME, LinkRows.time(links, link));

@@ -66,7 +66,7 @@ public final class Joins {
     }
 
     /** Returns the number that the next row will get. */
-    static int next(LoopPhase phase) {
+    public static int next(LoopPhase phase) {
         return phase.archive(OldHooks.ARCHIVE).size() + phase.archive(ARCHIVE).size();
     }
 
