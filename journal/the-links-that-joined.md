@@ -118,6 +118,8 @@ before and 88 ms after.
 
 ## What got worse
 
+[A later change](cheaper-links-and-accounts.md) removed the cache of hooks, and measured these again.
+
 **The first window after a start.** In those runs it was published after 0.04 to 0.38 s before, and 0.05 to 2.3 s after. Each JVM compiles for about a second longer, and three cold JVMs on four cores only just
 finished their passes within the grace. One method with nested loops was compiled nine times, for 1.5 s. Splitting it halved the extra compilation, and did not remove the lag.
 
