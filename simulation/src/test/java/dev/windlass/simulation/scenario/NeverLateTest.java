@@ -246,11 +246,11 @@ class NeverLateTest {
             restartAllLater();
             long downMillis = millisUntilIngestIsBack();
 
-            // Clients retry once more if ingest has had to wait for the nodes to return.
-            long retryMillis = Failure.CRASH.retryMillis;
-            assertThat(lagMillis())
-                    .isLessThan(
-                            (downMillis < 20_000 ? Math.max(retryMillis, downMillis) : downMillis + retryMillis) + 600);
+            // If ingest has had to wait for the nodes to return, a request may have met the first of them just before.
+            long waitMillis = downMillis < 20_000
+                    ? Math.max(Failure.CRASH.retryMillis, downMillis)
+                    : downMillis + first.retryMillis;
+            assertThat(lagMillis()).isLessThan(waitMillis + 600);
         });
     }
 
