@@ -72,11 +72,6 @@
       <artifactId>hardwood-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>dev.windlass</groupId>
-      <artifactId>windlass-traffic</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

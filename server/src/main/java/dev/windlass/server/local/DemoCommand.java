@@ -12,13 +12,8 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.text.Addresses;
-import dev.windlass.traffic.Link;
-import dev.windlass.traffic.Traffic;
-import dev.windlass.traffic.TrafficWindow;
-import dev.windlass.traffic.Workload;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.LongBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -37,13 +32,15 @@ public final class DemoCommand implements Callable<Integer> {
     private static final Duration WINDOW = Duration.ofSeconds(2);
     private static final Duration GRACE = Duration.ofMillis(500);
     private static final Duration MAX_LAG = Duration.ofMinutes(1);
-    private static final int BATCHES_PER_WINDOW = 10;
-    private static final int LINKS_PER_BATCH = 5_000;
-    private static final int MAX_WINDOWS = 1_800;
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(200);
+    private static final Duration HISTORY = Duration.ofHours(1);
     private static final int PORT_RANGES_TO_TRY = 100;
 
-    @Option(names = "--windows", paramLabel = "N", description = "How many windows of 2s to run. Default: 20.")
-    private int windows = 20;
+    @Option(
+            names = "--windows",
+            paramLabel = "N",
+            description = "Ends after this many windows of 2s. Default: runs until it is stopped.")
+    private int windows = Integer.MAX_VALUE;
 
     @Option(names = "--seed", paramLabel = "N", description = "Chooses the traffic. Default: 1.")
     private long seed = 1;
@@ -53,11 +50,12 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (windows < 1 || windows > MAX_WINDOWS) {
-            throw new CommandFailure("--windows must be from 1 to " + MAX_WINDOWS);
+        if (windows < 1) {
+            throw new CommandFailure("--windows must be at least 1");
         }
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-demo-"));
-        Settings settings = Settings.of(NODES, WINDOW, GRACE, ComponentsJob.CONTRACTION);
+        Settings settings =
+                Settings.of(NODES, WINDOW, GRACE, ComponentsJob.CONTRACTION).keeping(HISTORY.dividedBy(WINDOW));
         LocalCluster cluster = new LocalCluster(
                 directory, settings, port != null ? port : freePorts(), /* secure= */ false, new NodeJvm());
         cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));
@@ -68,10 +66,14 @@ public final class DemoCommand implements Callable<Integer> {
         }
         URI url = cluster.urls().getFirst();
         System.out.printf("The console is at %s/%n", url);
+        System.err.printf(
+                "windlass: search it for %s, whose ring of mules grows, and see %s under Hubs. Ctrl-C ends the demo.%n",
+                DemoTraffic.COLLECTOR, DemoTraffic.PROXY);
 
         long firstWindow = System.currentTimeMillis() / WINDOW.toMillis() + 1;
+        long end = (firstWindow + windows) * WINDOW.toMillis();
         try (WindlassClient client = new WindlassClient(cluster.urls(), ClientOptions.defaults())) {
-            Thread sender = Thread.ofPlatform().daemon().start(() -> sendAll(client, firstWindow));
+            Thread sender = Thread.ofPlatform().daemon().start(() -> sendUntil(client, end));
             for (long window = firstWindow; window < firstWindow + windows; window++) {
                 print(client.window(window, MAX_LAG));
             }
@@ -82,30 +84,16 @@ public final class DemoCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void sendAll(WindlassClient client, long firstWindow) {
-        Traffic traffic = Workload.PAYMENTS.traffic(seed, windows, BATCHES_PER_WINDOW * LINKS_PER_BATCH);
+    private void sendUntil(WindlassClient client, long end) {
+        DemoTraffic traffic = new DemoTraffic(seed);
         try {
-            for (int batch = 0; batch < windows * BATCHES_PER_WINDOW; batch++) {
-                long time = firstWindow * WINDOW.toMillis() + batch * WINDOW.toMillis() / BATCHES_PER_WINDOW;
-                Thread.sleep(Math.max(0, time - System.currentTimeMillis()));
-                client.send(Batch.ofIntegers("demo-" + batch, triples(traffic, batch, time)));
+            for (long now = System.currentTimeMillis(); now < end; now = System.currentTimeMillis()) {
+                client.send(Batch.of("demo-" + now, traffic.nextBatch(now)));
+                Thread.sleep(BATCH_INTERVAL);
             }
         } catch (WindlassException | InterruptedException e) {
             System.err.println("windlass: the traffic has stopped: " + e.getMessage());
         }
-    }
-
-    private static long[] triples(Traffic traffic, int batch, long time) {
-        TrafficWindow window = traffic.windows().get(batch / BATCHES_PER_WINDOW);
-        int first = batch % BATCHES_PER_WINDOW * LINKS_PER_BATCH;
-        LongBuffer triples = LongBuffer.allocate(3 * LINKS_PER_BATCH);
-        for (int i = first; i < first + LINKS_PER_BATCH; i++) {
-            long link = window.link(i);
-            triples.put(traffic.ids().id(Link.src(link)))
-                    .put(traffic.ids().id(Link.dst(link)))
-                    .put(time);
-        }
-        return triples.array();
     }
 
     private static void print(WindowReader reader) {
@@ -114,13 +102,17 @@ public final class DemoCommand implements Callable<Integer> {
         long largest = reader.top(WindowReader.Order.SIZE, 1, null).stream()
                 .mapToLong(WindowReader.Component::size)
                 .sum();
+        long mules = reader.account(DemoTraffic.COLLECTOR)
+                .map(WindowReader.Account::size)
+                .orElse(0L);
         System.out.printf(
-                "window %d: %,d links, %,d accounts in %,d components (largest %,d), %d supersteps, lag %d ms%n",
+                "window %d: %,d links, %,d accounts in %,d components (largest %,d, mule ring %,d), %d supersteps, lag %d ms%n",
                 window.window(),
                 window.links(),
                 window.accounts(),
                 window.components(),
                 largest,
+                mules,
                 window.supersteps(),
                 lagMillis);
     }

@@ -75,6 +75,12 @@ public record Settings(
         return settings;
     }
 
+    /** Returns these settings for a cluster that keeps so many windows, and their links. */
+    public Settings keeping(long windows) {
+        return new Settings(
+                nodes, partitions, window, grace, clock, job, maxSupersteps, futureWindows, windows, windows);
+    }
+
     /** Returns the settings that a backup needs, and the defaults for the rest. */
     static Settings forRestoring(int nodes, Description backup) {
         Duration window = Duration.ofMillis(backup.shape().windowMillis());
