@@ -57,7 +57,12 @@ and held now counts as such a moment. A hold on a window that is not yet due doe
 
 ## Measured
 
-All of this is from local processes on one machine, with their files in the page cache. It has not been repeated on 25 machines. Nodes were killed with SIGKILL, started
+On 25 two-core machines with 2.05 billion accounts under load, at `01653f1c`, a kill of all nodes cost 34.6 s of lag in one run. That is down from 133 s, and misses the aim of 15.
+There was one plan, after 9.8 s, and no node was dropped. The restoring then took 25 s, far more than the local runs below had led us to expect. A slow machine had been given ten partitions
+instead of eight. Three nodes had failed in the three minutes before, and their partitions had moved back only 15 s earlier, so many images may have been far behind. That build did
+not log its restores, so we cannot say how much was loading and how much was replay.
+
+The rest is from local processes on one machine, with their files in the page cache. Nodes were killed with SIGKILL, started
 again at once, and had their [ahead-of-time cache](an-ahead-of-time-cache.md). The state came from `windlass bench` with `--preload`.
 
 | Nodes | Accounts | What | Result |
@@ -81,6 +86,7 @@ No node was dropped, and no budget ran short. The first plan came after 9 s both
 
 Seven nodes with TLS were ready after 14 s on four cores. On one core they took 115 s, and a new cluster was not ready after 120 s. The voters' leader found its commits slow and
 gave way, which it does at most once a minute. But so did each successor, every election took 6 s, and each was followed by new TLS sessions.
+On the 25 machines the leader also gave way once, 5 s after the first plan, while its node was restoring.
 
 A rest that all voters share would end that. We did not build it, because a leader that really becomes slow soon after another has crashed would then stay for up to a minute. The
 successor would have to learn that its predecessor gave way, and did not fail.

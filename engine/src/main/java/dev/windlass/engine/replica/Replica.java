@@ -23,6 +23,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * What this node has of one partition's state: a {@link DiskCopy}, and perhaps a {@link MemoryCopy}. This class takes them through
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    /** A restore that reads this much is long enough for an operator to ask where the time went. */
+    private static final long LARGE_RESTORE_BYTES = 32 << 20;
 
     private final NodeContext node;
     private final Fibers fibers;
@@ -96,14 +100,17 @@ public final class Replica {
             space.tryOnDisk(disk::deleteDraft);
         });
         moveTo(OWNED, copy);
-        LOG.debug(
-                "Partition {} is restored: {}, and {} KiB of its journal in {} ms",
-                partition,
-                copy.equals(warm)
-                        ? "from memory"
-                        : "with " + (disk.image().fileBytes() >> 20) + " MiB from the disk in " + loadMillis + " ms",
-                bytesRead >> 10,
-                fibers.now() - loaded);
+        boolean fromMemory = copy.equals(warm);
+        long imageBytes = fromMemory ? 0 : disk.image().fileBytes();
+        LOG.atLevel(imageBytes + bytesRead >= LARGE_RESTORE_BYTES ? Level.INFO : Level.DEBUG)
+                .log(
+                        "Partition {} is restored: {}, and {} KiB of its journal in {} ms",
+                        partition,
+                        fromMemory
+                                ? "from memory"
+                                : "with " + (imageBytes >> 20) + " MiB from the disk in " + loadMillis + " ms",
+                        bytesRead >> 10,
+                        fibers.now() - loaded);
         return copy;
     }
 
