@@ -40,8 +40,8 @@ final class LocalCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "SCENARIO",
             showDefaultValue = Visibility.NEVER,
-            description = "none, brief, mixed, disks, copies, resize, brief-resize, kill-every-window,"
-                    + " pause-every-window, lost-node or outage.")
+            description = "none, brief, mixed, disks, copies, slow, in-grace, resize, brief-resize,"
+                    + " kill-every-window, pause-every-window, lost-node or outage.")
     private Scenario scenario = Scenario.NONE;
 
     @Option(
@@ -115,6 +115,9 @@ final class LocalCommand implements Callable<Integer> {
         }
         if (scenario.resizes() && (nodeCount < 3 || load.clock.usesKafka())) {
             throw new IllegalArgumentException("a resize needs --nodes of 3 or more, and --clock wall or manual");
+        }
+        if (scenario == Scenario.SLOW && nodeCount < 3) {
+            throw new IllegalArgumentException("a slow node is excluded only with --nodes of 3 or more");
         }
         if (secure && load.clock.usesKafka()) {
             throw new IllegalArgumentException("--secure cannot be combined with --clock kafka");

@@ -35,6 +35,11 @@ public final class Injector {
         DAMAGE
     }
 
+    /** A slowed node is stopped for less than any silence that counts as a failure, again and again. */
+    private static final long SLOW_STOP_MS = 450;
+
+    private static final long SLOW_RUN_MS = 50;
+
     private final LocalCluster cluster;
     private final Nodes nodes;
     private final SplittableRandom random;
@@ -117,14 +122,53 @@ public final class Injector {
     void pause(String kind, int node, long pausedMs) throws IOException, InterruptedException {
         restartCrashed(allNodes(), List.of());
         note(kind, List.of(node));
-        freeze(node, pausedMs);
+        freeze(List.of(node), pausedMs);
     }
 
-    private void freeze(int node, long pausedMs) throws IOException, InterruptedException {
-        cluster.pause(node);
+    void pauseAll(long pausedMs) throws IOException, InterruptedException {
+        restartCrashed(allNodes(), List.of());
+        note("pause-all", allNodes());
+        freeze(allNodes(), pausedMs);
+    }
+
+    private void freeze(List<Integer> victims, long pausedMs) throws IOException, InterruptedException {
+        stopFor(victims, pausedMs);
+        say("resume " + victims);
+    }
+
+    private void stopFor(List<Integer> victims, long pausedMs) throws IOException, InterruptedException {
+        for (int node : victims) {
+            cluster.pause(node);
+        }
         Thread.sleep(pausedMs);
-        cluster.resume(node);
-        say("resume [" + node + "]");
+        for (int node : victims) {
+            cluster.resume(node);
+        }
+    }
+
+    /** Lets a node run for a tenth of the time. The cluster must exclude it, and it stays slow for a while after that. */
+    void slowDown(int node, long afterExclusionMs) throws IOException, InterruptedException, StalledException {
+        awaitFullyReplicated();
+        note("slow", List.of(node));
+        int witness = another(node);
+        JsonNode excluded = await("the exclusion of slow node " + node, () -> {
+            stutter(node);
+            return status(witness).stream()
+                    .flatMap(json -> json.path("nodes").valueStream())
+                    .filter(entry -> entry.path("id").asInt(-1) == cluster.id(node)
+                            && entry.path("state").asString("").equals("excluded"))
+                    .findAny();
+        });
+        say("excluded: " + excluded);
+        for (long endMs = Clock.nowMs() + afterExclusionMs; Clock.nowMs() < endMs; ) {
+            stutter(node);
+        }
+        say("fast again [" + node + "]");
+    }
+
+    private void stutter(int node) throws IOException, InterruptedException {
+        stopFor(List.of(node), SLOW_STOP_MS);
+        Thread.sleep(SLOW_RUN_MS);
     }
 
     /**
@@ -140,7 +184,7 @@ public final class Injector {
             int one = sources.get(draws.nextInt(sources.size()));
             if (round % 3 == 1) {
                 note("pause-source", List.of(one));
-                freeze(one, draws.nextLong(12_000, 20_000));
+                freeze(List.of(one), draws.nextLong(12_000, 20_000));
             } else {
                 List<Integer> victims = round % 3 == 0 ? List.of(one) : sources;
                 note(round % 3 == 0 ? "kill-source" : "kill-all-sources", victims);
@@ -187,6 +231,20 @@ public final class Injector {
     /** Damages a quarter of the files in the nodes' local copies of state. Those are a cache, so no node may mind. */
     void damageCopies(String kind, List<Integer> victims) throws IOException, InterruptedException {
         killForGood(kind, victims);
+        damageCopiesOf(victims);
+        start(victims);
+    }
+
+    /** The same under a running node, which is paused only so that no file goes away while it is being damaged. */
+    void damageCopiesInUse(int node) throws IOException, InterruptedException {
+        restartCrashed(allNodes(), List.of());
+        note("damage-copies-in-use", List.of(node));
+        cluster.pause(node);
+        damageCopiesOf(List.of(node));
+        cluster.resume(node);
+    }
+
+    private void damageCopiesOf(List<Integer> victims) throws IOException {
         for (int node : victims) {
             for (Path file : Damage.filesIn(cluster.data(node).resolve("copies"))) {
                 if (random.nextInt(4) == 0) {
@@ -194,7 +252,6 @@ public final class Injector {
                 }
             }
         }
-        start(victims);
     }
 
     private void damage(Path file) throws IOException {

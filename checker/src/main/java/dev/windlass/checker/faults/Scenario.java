@@ -31,6 +31,10 @@ public enum Scenario {
     RESIZE,
     /** A node is added and then retired, with a fault in each step. */
     BRIEF_RESIZE,
+    /** A node is made slow until it is excluded, and must come back by itself. Kills and pauses come in between. */
+    SLOW,
+    /** Pauses and kills of one node or all, each while a window is in its grace, where links are most easily made late. */
+    IN_GRACE,
     KILL_EVERY_WINDOW,
     PAUSE_EVERY_WINDOW,
     /** A node is killed and never returns. */
@@ -110,6 +114,8 @@ public enum Scenario {
                         .getLast();
                 resizer.retire(added, Leaver.RUNNING);
             }
+            case SLOW -> inRounds(slowFaults(faults), faults.random(), endMs);
+            case IN_GRACE -> inRounds(faultsInGrace(faults, traffic), faults.random(), endMs);
             case KILL_EVERY_WINDOW -> {
                 while (awaitClose(faults.random(), traffic) < endMs) {
                     faults.kill("kill", List.of(faults.victim()), downMs);
@@ -182,12 +188,42 @@ public enum Scenario {
         SplittableRandom random = faults.random();
         return new ArrayList<>(List.of(
                 () -> faults.damageCopies("damage-copies", List.of(faults.victim())),
+                () -> faults.damageCopiesInUse(faults.victim()),
                 () -> {
                     faults.damageCopies("damage-all-copies", faults.allNodes());
                     faults.awaitFullyReplicated();
                 },
                 () -> faults.kill("kill", List.of(faults.victim()), random.nextLong(2000, 10_000)),
                 () -> faults.pause(faults.victim(), random.nextLong(2000, 10_000))));
+    }
+
+    private static List<Step> slowFaults(Injector faults) {
+        SplittableRandom random = faults.random();
+        return new ArrayList<>(List.of(
+                () -> faults.slowDown(faults.victim(), random.nextLong(5000, 15_000)),
+                () -> {
+                    int slow = faults.victim();
+                    faults.slowDown(slow, random.nextLong(2000));
+                    faults.kill("kill", List.of(faults.another(slow)), random.nextLong(2000, 10_000));
+                },
+                () -> faults.pause(faults.victim(), random.nextLong(500, 10_000))));
+    }
+
+    private static List<Step> faultsInGrace(Injector faults, Traffic traffic) {
+        SplittableRandom random = faults.random();
+        var kinds = new ArrayList<>(processFaults(faults));
+        kinds.add(() -> faults.pause(faults.victim(), random.nextLong(8000, 15_000)));
+        kinds.add(() -> faults.pauseAll(random.nextLong(2000, 15_000)));
+        var steps = new ArrayList<Step>();
+        for (Step fault : kinds) {
+            steps.add(() -> {
+                faults.awaitFullyReplicated();
+                long endMs = (traffic.window(Clock.nowMs()) + 1) * traffic.windowMs();
+                Clock.sleepUntil(endMs + random.nextLong(traffic.graceMs() + 1));
+                fault.run();
+            });
+        }
+        return steps;
     }
 
     /** The gaps are short enough that many faults strike during the recovery from the last. */

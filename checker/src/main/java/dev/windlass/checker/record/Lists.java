@@ -22,7 +22,7 @@ record Lists(Nodes nodes, Consumer<Event> history) {
     /** Denies one group after another. Group 0 has a hub, and is left out so that the giant keeps growing. */
     void denyInTurn() throws InterruptedException {
         for (int group = 1; group < Listed.GROUPS; group++) {
-            Request add = change("/v1/deny-list/add", Listed.group(group));
+            Request add = denyListChange("add", group);
             note(group, DenialStage.ADDING);
             if (nodes.ask(nodes.any(), add, Reply::json).isEmpty()) {
                 note(group, DenialStage.ADDING_AGAIN);
@@ -38,11 +38,12 @@ record Lists(Nodes nodes, Consumer<Event> history) {
     }
 
     void allow(int group) throws InterruptedException {
-        nodes.askUntilAnswered(change("/v1/deny-list/remove", Listed.group(group)), Reply::json);
+        nodes.askUntilAnswered(denyListChange("remove", group), Reply::json);
     }
 
     void createWatchlist() throws InterruptedException {
-        nodes.askUntilAnswered(change(WATCHLIST + "/add", Listed.WATCHED), Reply::json);
+        Request add = Request.postJson(WATCHLIST + "/add", Map.of("accounts", ids(Listed.WATCHED)));
+        nodes.askUntilAnswered(add.patiently(), Reply::json);
     }
 
     /** Follows the watchlist after window {@code last}, moving it along, until the stream breaks. */
@@ -64,10 +65,12 @@ record Lists(Nodes nodes, Consumer<Event> history) {
         history.accept(new Event.Denial(group, stage, Clock.nowUs()));
     }
 
-    private static Request change(String path, List<Integer> accounts) {
-        return Request.postJson(
-                        path,
-                        Map.of("accounts", accounts.stream().map(Accounts::id).toList()))
-                .patiently();
+    private static Request denyListChange(String verb, int group) {
+        var entries = Map.of("accounts", ids(Listed.group(group)), "prefixes", Listed.prefixes(group));
+        return Request.postJson("/v1/deny-list/" + verb, entries).patiently();
+    }
+
+    private static List<String> ids(List<Integer> accounts) {
+        return accounts.stream().map(Accounts::id).toList();
     }
 }

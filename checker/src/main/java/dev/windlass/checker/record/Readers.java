@@ -182,7 +182,7 @@ final class Readers {
     }
 
     private Reads newReads() {
-        return new Reads(nodes, history, population, newRandom());
+        return new Reads(nodes, run.traffic().windowMs(), history, population, newRandom());
     }
 
     private synchronized SplittableRandom newRandom() {

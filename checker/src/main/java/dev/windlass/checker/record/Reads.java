@@ -12,6 +12,7 @@ import dev.windlass.checker.traffic.Traffic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +35,14 @@ final class Reads {
     private record Question(Request request, int[] accounts, Nodes.Parser<Answer> parser) {}
 
     private final Nodes nodes;
+    private final long windowMs;
     private final Consumer<Event> history;
     private final IntSupplier population;
     private final SplittableRandom random;
 
-    Reads(Nodes nodes, Consumer<Event> history, IntSupplier population, SplittableRandom random) {
+    Reads(Nodes nodes, long windowMs, Consumer<Event> history, IntSupplier population, SplittableRandom random) {
         this.nodes = nodes;
+        this.windowMs = windowMs;
         this.history = history;
         this.population = population;
         this.random = random;
@@ -47,7 +50,7 @@ final class Reads {
 
     /** Reads {@code window}, or the latest if null, and returns whether the node showed it. */
     boolean read(int node, ReadKind kind, @Nullable Long window) throws InterruptedException {
-        String at = window == null ? "" : "window=" + window;
+        String at = window == null ? "" : parameterFor(window);
         String windowPath = "/v1/windows/" + (window == null ? "latest" : window);
         Question question = switch (kind) {
             case WINDOW -> json(Request.get(windowPath + (window == null ? "" : "?wait=1s")), Replies::summary);
@@ -82,6 +85,16 @@ final class Reads {
                 last.set(id);
             }
         });
+    }
+
+    /** Names a window by its number, or by its first or last millisecond in either spelling. */
+    private String parameterFor(long window) {
+        long timeMs = random.nextBoolean() ? window * windowMs : (window + 1) * windowMs - 1;
+        return switch (random.nextInt(4)) {
+            case 0 -> "at=" + timeMs;
+            case 1 -> "at=" + Instant.ofEpochMilli(timeMs);
+            default -> "window=" + window;
+        };
     }
 
     private static Answer answer(Question question, Reply reply) throws IOException, InterruptedException {

@@ -70,7 +70,8 @@ public final class RestoredReader {
     private void read(long window, Set<ReadKind> exports) throws InterruptedException {
         int population = past.all(Event.Queued.class).getLast().batch().population();
         var answers = new ArrayList<Event>();
-        var reads = new Reads(restored, answers::add, () -> population, new SplittableRandom(window));
+        long windowMs = past.run().traffic().windowMs();
+        var reads = new Reads(restored, windowMs, answers::add, () -> population, new SplittableRandom(window));
         for (ReadKind kind : past.run().reads()) {
             int wanted = exports.contains(kind) ? 1 : Readers.QUICK.contains(kind) ? QUICK_READS_OF_A_KIND : 0;
             while (answers.size() < wanted) {

@@ -15,7 +15,8 @@ public final class Accounts {
     /** An id that the checker never sent. */
     public static final int FOREIGN = -2;
 
-    private static final String PREFIX = "card:";
+    static final String PREFIX = "card:";
+
     private static final long SCRAMBLE = 0x9E3779B97F4A7C15L;
     private static final long UNSCRAMBLE = BigInteger.valueOf(SCRAMBLE)
             .modInverse(BigInteger.ONE.shiftLeft(64))

@@ -1,6 +1,8 @@
 package dev.windlass.checker.traffic;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The accounts that the checker watches, and the groups of accounts that it denies in turn. */
@@ -16,6 +18,9 @@ public final class Listed {
 
     private static final int GROUP_SIZE = 500;
 
+    /** Three digits match about one integer id in two thousand. */
+    private static final int FIRST_PREFIX = 100;
+
     private Listed() {}
 
     public static List<Integer> group(int group) {
@@ -24,8 +29,20 @@ public final class Listed {
                 .toList();
     }
 
-    /** Returns an account's group, or {@link Accounts#NONE}. */
-    public static int groupOf(int account) {
-        return account < GROUPS * GROUP_SIZE ? account % GROUPS : Accounts.NONE;
+    /** The prefixes that are denied together with a group: one of integer ids, and one of text ids. */
+    public static List<String> prefixes(int group) {
+        String digits = Integer.toString(FIRST_PREFIX + group);
+        return List.of(digits, Accounts.PREFIX + digits);
+    }
+
+    /** Tells the accounts that are denied while these groups are listed. */
+    public static IntPredicate deniedBy(Set<Integer> groups) {
+        if (groups.isEmpty()) {
+            return _ -> false;
+        }
+        List<String> prefixes =
+                groups.stream().flatMap(group -> prefixes(group).stream()).toList();
+        return account -> (account < GROUPS * GROUP_SIZE && groups.contains(account % GROUPS))
+                || prefixes.stream().anyMatch(Accounts.id(account)::startsWith);
     }
 }

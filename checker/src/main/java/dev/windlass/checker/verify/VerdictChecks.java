@@ -12,9 +12,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /** Checks each batch's verdicts, against each other and against its links, and enters the accepted links in a ledger. */
 final class VerdictChecks {
@@ -104,8 +104,8 @@ final class VerdictChecks {
         long leastHorizon = timeline.leastHorizon(madeUs);
         long greatestHorizon = timeline.greatestHorizon(answeredUs);
 
-        Set<Integer> surelyDenied = denials.surely(madeUs, answeredUs);
-        Set<Integer> possiblyDenied = denials.possibly(madeUs, answeredUs);
+        IntPredicate surelyDenied = Listed.deniedBy(denials.surely(madeUs, answeredUs));
+        IntPredicate possiblyDenied = Listed.deniedBy(denials.possibly(madeUs, answeredUs));
         String[] verdicts = verdictOfEachLink(batch, answer);
         var accepted = new BitSet();
         for (int i = 0; i < verdicts.length; i++) {
@@ -149,9 +149,8 @@ final class VerdictChecks {
         return accepted;
     }
 
-    private static boolean namesAny(Links links, int i, Set<Integer> groups) {
-        return !groups.isEmpty()
-                && (groups.contains(Listed.groupOf(links.src()[i])) || groups.contains(Listed.groupOf(links.dst()[i])));
+    private static boolean namesAny(Links links, int i, IntPredicate accounts) {
+        return accounts.test(links.src()[i]) || accounts.test(links.dst()[i]);
     }
 
     private String[] verdictOfEachLink(Batch batch, Event.Answered answer) {
