@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.windlass.checker.traffic.Batch;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a history. */
@@ -27,8 +28,12 @@ public sealed interface Event {
     /** The manual clock is about to be moved, or, if {@code confirmed}, has been. */
     record Watermark(long timeMs, long atUs, boolean confirmed) implements Event {}
 
-    /** A group of accounts has reached a stage on its way through the deny-list. No group goes that way twice. */
-    record Denial(int group, DenialStage stage, long atUs) implements Event {}
+    /** A group of accounts, and some prefixes with it, has reached a stage on its one way through the deny-list. */
+    record Denial(int group, List<String> prefixes, DenialStage stage, long atUs) implements Event {
+        public Denial {
+            prefixes = Objects.requireNonNullElse(prefixes, List.of());
+        }
+    }
 
     enum DenialStage {
         ADDING,

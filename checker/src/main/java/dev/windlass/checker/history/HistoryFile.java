@@ -8,16 +8,17 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A history on disk: a line with the version, then JSON lines with the run and each event. */
 public final class HistoryFile implements Closeable {
     /** The version also covers how batches expand to links. */
-    private static final String FORMAT = "windlass-history 2";
+    private static final String FORMAT = "windlass-history 3";
 
-    /** It only lacks some kinds of event. */
-    private static final String FIRST_FORMAT = "windlass-history 1";
+    /** They only lack some kinds of event, and the prefixes of a denial. */
+    private static final List<String> EARLIER_FORMATS = List.of("windlass-history 1", "windlass-history 2");
 
     private final Writer out;
 
@@ -30,7 +31,7 @@ public final class HistoryFile implements Closeable {
     public static History read(Path file) throws IOException {
         try (BufferedReader in = Files.newBufferedReader(file)) {
             String format = in.readLine();
-            if (!FORMAT.equals(format) && !FIRST_FORMAT.equals(format)) {
+            if (!FORMAT.equals(format) && EARLIER_FORMATS.stream().noneMatch(earlier -> earlier.equals(format))) {
                 throw new IOException(
                         file + " does not start with '" + FORMAT + "', the newest format this version reads");
             }

@@ -62,7 +62,7 @@ record Lists(Nodes nodes, Consumer<Event> history) {
     }
 
     private void note(int group, DenialStage stage) {
-        history.accept(new Event.Denial(group, stage, Clock.nowUs()));
+        history.accept(new Event.Denial(group, Listed.prefixes(group), stage, Clock.nowUs()));
     }
 
     private static Request denyListChange(String verb, int group) {

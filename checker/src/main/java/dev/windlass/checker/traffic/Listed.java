@@ -1,8 +1,6 @@
 package dev.windlass.checker.traffic;
 
 import java.util.List;
-import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The accounts that the checker watches, and the groups of accounts that it denies in turn. */
@@ -35,14 +33,8 @@ public final class Listed {
         return List.of(digits, Accounts.PREFIX + digits);
     }
 
-    /** Tells the accounts that are denied while these groups are listed. */
-    public static IntPredicate deniedBy(Set<Integer> groups) {
-        if (groups.isEmpty()) {
-            return _ -> false;
-        }
-        List<String> prefixes =
-                groups.stream().flatMap(group -> prefixes(group).stream()).toList();
-        return account -> (account < GROUPS * GROUP_SIZE && groups.contains(account % GROUPS))
-                || prefixes.stream().anyMatch(Accounts.id(account)::startsWith);
+    /** Returns an account's group, or {@link Accounts#NONE}. */
+    public static int groupOf(int account) {
+        return account < GROUPS * GROUP_SIZE ? account % GROUPS : Accounts.NONE;
     }
 }

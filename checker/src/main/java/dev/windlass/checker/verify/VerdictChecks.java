@@ -4,7 +4,6 @@ import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
 import dev.windlass.checker.traffic.Batch;
 import dev.windlass.checker.traffic.Links;
-import dev.windlass.checker.traffic.Listed;
 import dev.windlass.checker.traffic.Traffic;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -104,8 +103,8 @@ final class VerdictChecks {
         long leastHorizon = timeline.leastHorizon(madeUs);
         long greatestHorizon = timeline.greatestHorizon(answeredUs);
 
-        IntPredicate surelyDenied = Listed.deniedBy(denials.surely(madeUs, answeredUs));
-        IntPredicate possiblyDenied = Listed.deniedBy(denials.possibly(madeUs, answeredUs));
+        IntPredicate surelyDenied = denials.surely(madeUs, answeredUs);
+        IntPredicate possiblyDenied = denials.possibly(madeUs, answeredUs);
         String[] verdicts = verdictOfEachLink(batch, answer);
         var accepted = new BitSet();
         for (int i = 0; i < verdicts.length; i++) {

@@ -16,6 +16,7 @@ import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Result;
 import dev.windlass.checker.history.Run.Clock;
 import dev.windlass.checker.traffic.Batch;
+import dev.windlass.checker.traffic.Listed;
 import dev.windlass.checker.traffic.Traffic;
 import dev.windlass.checker.verify.ModelCluster.Bug;
 import java.io.IOException;
@@ -61,8 +62,8 @@ class VerifierTest {
 
     @Test
     void refusesANewerHistory(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("history"), "windlass-history 3\n");
-        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 2");
+        Path file = Files.writeString(directory.resolve("history"), "windlass-history 4\n");
+        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 3");
     }
 
     @ParameterizedTest
@@ -307,10 +308,32 @@ class VerifierTest {
     void catchesALinkAcceptedWhileItsAccountIsDeniedButNotWhileTheChangeIsUnderWay() {
         long atUs = callAt(dueMs(BUGGY)).startUs();
 
-        assertThat(broken(with(new Event.Denial(0, Event.DenialStage.ADDED, atUs))))
+        assertThat(broken(with(new Event.Denial(0, List.of(), Event.DenialStage.ADDED, atUs))))
                 .contains(Promise.TRUE_REASONS);
-        assertThat(broken(with(new Event.Denial(0, Event.DenialStage.ADDING, atUs))))
+        assertThat(broken(with(new Event.Denial(0, List.of(), Event.DenialStage.ADDING, atUs))))
                 .containsExactly(Promise.COVERAGE);
+    }
+
+    @Test
+    void catchesALinkAcceptedWhileAPrefixOfItsAccountIsDenied() {
+        long atUs = callAt(dueMs(BUGGY)).startUs();
+        int emptyGroup = Listed.GROUPS;
+
+        assertThat(broken(with(new Event.Denial(emptyGroup, List.of("card:"), Event.DenialStage.ADDED, atUs))))
+                .contains(Promise.TRUE_REASONS);
+        assertThat(broken(with(new Event.Denial(emptyGroup, List.of("ard:"), Event.DenialStage.ADDED, atUs))))
+                .containsExactly(Promise.COVERAGE);
+    }
+
+    @Test
+    void readsADenialOfTheFormatBeforePrefixes(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("history");
+        new HistoryFile(file, with().run()).close();
+        String denial = "{\"is\":\"Denial\",\"group\":1,\"stage\":\"ADDED\",\"atUs\":5}\n";
+        Files.writeString(file, Files.readString(file).replace("history 3", "history 2") + denial);
+
+        assertThat(HistoryFile.read(file).events())
+                .containsExactly(new Event.Denial(1, List.of(), Event.DenialStage.ADDED, 5));
     }
 
     @Test
