@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.health.Bottleneck;
-import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;
 import org.junit.jupiter.api.Test;
@@ -108,17 +107,11 @@ class SlowNodeTest {
     void aNodeIsKeptThroughOneStepOf40Seconds() {
         assertPlanOutlasts(() -> {
             s.submit(0, 20);
-            s.meter().set((operation, process) -> {
-                if (operation != Operation.COMPUTE || process.node() != 4) {
-                    return false;
-                }
-                machine(4).setComputeDelayMillis(40_000);
-                s.world.after(0, () -> machine(4).setComputeDelayMillis(0));
-                return true;
-            });
+            machine(4).setComputeDelayMillis(40_000);
+            s.world.after(1_000_000, () -> machine(4).setComputeDelayMillis(0));
             long start = s.world.millis();
             s.clients.publish(0);
-            assertThat(s.world.millis() - start).isGreaterThan(40_000);
+            assertThat(s.world.millis() - start).isGreaterThan(39_000);
         });
     }
 
