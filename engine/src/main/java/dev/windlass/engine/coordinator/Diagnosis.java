@@ -194,7 +194,7 @@ record Diagnosis(
         }
         // Whoever waits for a slow member looks busy, so that one comes first.
         Optional<String> slowMember = control.plan().members().stream()
-                .flatMap(member -> quarantine.suspect(member.node()).stream())
+                .flatMap(member -> quarantine.blame(member.node()).stream())
                 .map(SlowNode::inWords)
                 .filter(_ -> batch != null || next < control.watermark().firstOpen())
                 .findFirst();

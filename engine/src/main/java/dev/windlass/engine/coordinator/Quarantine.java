@@ -42,6 +42,7 @@ final class Quarantine {
     private final Backoff tolerance;
     private final Timeout sinceLastRound;
     private Map<Integer, Bottleneck> suspects = Map.of();
+    private boolean someAreLoading;
 
     /**
      * Begins with the nodes that the previous coordinator had found slow.
@@ -78,8 +79,13 @@ final class Quarantine {
                 .map(bottleneck -> new SlowNode(node, bottleneck));
     }
 
+    /** Returns what to tell a user who asks why windows wait. Loading makes nodes look slow, also for some seconds after it. */
+    Optional<SlowNode> blame(int node) {
+        return someAreLoading ? find(node) : suspect(node);
+    }
+
     /** Like {@link #find}, but a node need only look slow just now. */
-    Optional<SlowNode> suspect(int node) {
+    private Optional<SlowNode> suspect(int node) {
         return find(node).or(() -> Optional.ofNullable(suspects.get(node)).map(found -> new SlowNode(node, found)));
     }
 
@@ -89,6 +95,7 @@ final class Quarantine {
      * @param excused the nodes that have a reason to look slow
      */
     Set<Integer> startRound(Map<Integer, Timings> live, Set<Integer> excused) {
+        someAreLoading = !excused.isEmpty();
         cases.keySet().removeIf(node -> !roster.lineup().contains(node));
         slowNodes().forEach(slow -> outliers.forget(slow.node()));
         suspects = outliers.review(live);

@@ -38,6 +38,10 @@ class StartOfAllTest {
             startAll();
 
             assertThat(seen.getLast().epoch()).isEqualTo(epoch + 1);
+            assertThat(seen)
+                    .filteredOn(status -> status.nodes().stream().anyMatch(StartOfAllTest::isRestoring))
+                    .isNotEmpty()
+                    .noneMatch(status -> String.valueOf(status.blockedBy()).contains("far slower"));
         });
     }
 
