@@ -48,7 +48,7 @@ public final class WindowCloser {
     private record AwaitingRetries() implements State {}
 
     /** The nodes to answer the directive with that sequence. Only the windows before {@code below} were ready then. */
-    private record Confirming(long sequence, long below, long retryWaitMillis) implements State {}
+    private record Confirming(long sequence, long below) implements State {}
 
     private final NodeContext node;
     private final EngineSettings settings;
@@ -62,13 +62,11 @@ public final class WindowCloser {
     private final long gapWhenFullMillis;
 
     private final long boundMillis;
+    private final RetryWaits retryWaits = new RetryWaits();
     private final List<Report.Queued> newlyQueued = new ArrayList<>();
     private State state;
     private long now;
     private long clusterTime;
-
-    /** For how long in all, since a window fell due, nothing but the wait for retries has kept it from being published. */
-    private long retryWaitMillis;
 
     /** Goes on from what an earlier coordinator has saved, if anything. The cluster's time must be known. */
     public WindowCloser(NodeContext node, Observer observer, ClientPorts ports, Delays.@Nullable Saved inherited) {
@@ -114,8 +112,8 @@ public final class WindowCloser {
         return delays.save(now, clusterTime);
     }
 
-    /** Returns the windows that may be closed now, if any. Called several times a second. */
-    public Optional<Close> advance(Plan plan, long firstOpen, long firstHeld) {
+    /** Returns the windows that may be closed now, if any, in order. Called several times a second. */
+    public List<Close> advance(Plan plan, long firstOpen, long firstHeld) {
         long before = now;
         now = attendance.now();
         clusterTime = observer.clusterTime();
@@ -134,14 +132,14 @@ public final class WindowCloser {
         if (ready == overdue) {
             state = new AwaitingRetries();
         } else if (!(state instanceof Confirming asked) || asked.below() <= overdue) {
-            state = new Confirming(observer.probe(), ready, retryWaitMillis);
+            state = new Confirming(observer.probe(), ready);
         } else {
             long confirmed = Math.min(Math.min(ready, asked.below()), confirmedBelow(present, asked.sequence()));
             if (confirmed > overdue) {
-                return close(firstOpen, firstHeld, confirmed, asked.retryWaitMillis());
+                return close(firstOpen, firstHeld, confirmed);
             }
         }
-        return overdue > firstOpen ? close(firstOpen, firstHeld, overdue, retryWaitMillis) : Optional.empty();
+        return overdue > firstOpen ? close(firstOpen, firstHeld, overdue) : List.of();
     }
 
     /** Says why a window is open although its grace is over. */
@@ -171,10 +169,8 @@ public final class WindowCloser {
                     .reduce(now - unwatchedSince, Math::min);
             delays.endOutageAt(now - acceptingMillis);
         }
-        if (state instanceof NotDue) {
-            retryWaitMillis = 0;
-        } else if (up && !(state instanceof IngestDown) && couldPublish(plan, members, present)) {
-            retryWaitMillis += now - before;
+        if (up && state instanceof AwaitingRetries && couldPublish(plan, members, present)) {
+            retryWaits.add(settings.windowOf(clusterTime - graceMillis), now - before);
         }
         return up;
     }
@@ -250,16 +246,16 @@ public final class WindowCloser {
                 .reduce(NONE, Math::min);
     }
 
-    private Optional<Close> stay(State next) {
+    private List<Close> stay(State next) {
         state = next;
-        return Optional.empty();
+        return List.of();
     }
 
-    private Optional<Close> close(long firstOpen, long firstHeld, long below, long waitedMillis) {
+    private List<Close> close(long firstOpen, long firstHeld, long below) {
         if (below <= firstOpen || below > firstHeld || below > settings.windowOf(clusterTime - graceMillis)) {
             throw new IllegalStateException("Window " + (below - 1) + " is closed already, held, or not due");
         }
-        return Optional.of(new Close(below, clusterTime, waitedMillis));
+        return retryWaits.closes(firstOpen, below, clusterTime);
     }
 
     /** Returns the first window that is younger than an age. */

@@ -44,11 +44,13 @@ final class WallClosing implements Observer {
                     ? control.withWatermark(watermark.closedBelow(below, clusterTime(), clusterTime()))
                     : control;
         }
-        return closer(control)
-                .advance(control.plan(), watermark.firstOpen(), firstHeld)
-                .map(close -> control.withWatermark(watermark.with(new Watermark.Closing(
-                        close.below(), Commit.BY_WALL_CLOCK, close.clusterTime(), close.retryWaitMillis()))))
-                .orElse(control);
+        Control next = control;
+        for (WindowCloser.Close close : closer(control).advance(control.plan(), watermark.firstOpen(), firstHeld)) {
+            var closing = new Watermark.Closing(
+                    close.below(), Commit.BY_WALL_CLOCK, close.clusterTime(), close.retryWaitMillis());
+            next = next.withWatermark(next.watermark().with(closing));
+        }
+        return next;
     }
 
     void noteReport(int sender, Report report, Control control) {

@@ -185,6 +185,23 @@ class NeverLateTest {
         });
     }
 
+    /** One window waits for retries, and then two nodes are missing until 5 s after the next one is due. */
+    @Test
+    void aWindowIsNotCreditedWithTheWaitFromBeforeItWasDue() {
+        run(() -> {
+            submit(s.clients.writer(), end - 1);
+            strike(Failure.PAUSE, due - 100, false);
+            submit(s.clients.writer(), end);
+            sleepUntil(due + 5_000);
+            s.cluster.crash(2);
+            restartAllLater();
+            s.clients.publish(window + 1);
+
+            WindowSummary next = s.cluster.engine(s.nodes - 1).summary(window + 1, Duration.ofMinutes(1));
+            assertThat(next.retryWaitMillis()).isBetween(0L, Math.max(0, next.closedAt() - (due + 25_000)));
+        });
+    }
+
     @Test
     void stragglersAfterAWorkersCrashAddOnlyToThatWait() {
         s.nodes = 7;

@@ -1,0 +1,31 @@
+package dev.windlass.engine.closing;
+
+import dev.windlass.engine.closing.WindowCloser.Close;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** For how long each due window has waited for nothing but clients' retries. It has no share in a wait from before it was due. */
+final class RetryWaits {
+    /** Each entry is time that counts for all open windows before its key. */
+    private final NavigableMap<Long, Long> millisByDueBelow = new TreeMap<>();
+
+    void add(long dueBelow, long millis) {
+        millisByDueBelow.merge(dueBelow, millis, Long::sum);
+    }
+
+    /** Returns a close for each run of the windows from {@code firstOpen} up to {@code below} that have waited equally long. */
+    List<Close> closes(long firstOpen, long below, long clusterTime) {
+        millisByDueBelow.headMap(firstOpen, true).clear();
+        long waitedMillis =
+                millisByDueBelow.values().stream().mapToLong(Long::longValue).sum();
+        List<Close> closes = new ArrayList<>();
+        for (var wait : millisByDueBelow.headMap(below, false).entrySet()) {
+            closes.add(new Close(wait.getKey(), clusterTime, waitedMillis));
+            waitedMillis -= wait.getValue();
+        }
+        closes.add(new Close(below, clusterTime, waitedMillis));
+        return closes;
+    }
+}
