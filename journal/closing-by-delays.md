@@ -121,3 +121,19 @@ the failure and the times of 40 of the slowest clients. In 1,296 runs over crash
 Two waits can pass 10 s, both only under stragglers that never end. A node that is cut off takes calls until it misses its coordinator, and holds them. If it is back within 10 s it
 reports that their clients have timed out, and the window waits for those retries: 10.3 to 10.6 s. We left that, since the node cannot tell its own partition from a change of coordinator, where the
 wait is needed. And a node that runs for 100 ms in every 800 took a window to 10.3 s in one of 50 runs.
+
+## Waits that chain
+
+Under cuts that came 3 to 10 s apart, the outside checker saw one window with a lag of 52 s. Ingest was down for about 16 s of that, and no verdict in the run took over 15 s. So for
+the last half minute the window waited for links that it did not owe. One link in 400 of the checker's is up to 20 windows old, which puts a link for the oldest open window
+into some of the fresh batches. By the code, each such batch that is held up or refused is a new sighting for that window. A node with a narrow link
+held up many, and the outage before it had left a long setback.
+
+The simulation shows the same. Two of five nodes were cut off for 12 s, and 4 s later the coordinator began to stutter. The last owed batch had its verdict 11 s after the window
+was due. With only fresh links the lag was 17 to 18 s, and with one link for that window in every batch it was 23 to 32 s, in three runs of each.
+
+We left it. A node cannot tell such a batch from one whose sender has merged a backlog with fresh links, and those links are owed their window. Judging a batch by its median, as queues are
+judged, would reject them.
+
+By the code, the stuttering node's 10.3 s is a sum of the same kind: 6.25 s of setback, 2.25 s for the retry of its last 503, up to 1.4 s for the pause that this retry may meet and its settling, and
+then the confirmation and the last pass. In 81 further runs the lag was 7.9 to 9.7 s.
