@@ -104,6 +104,24 @@ class BadDiskTest {
         assertNodeTwoAloneHolds(ledgers, 12);
     }
 
+    /** The bookie cannot see such a loss, and denies the entries. Each ledger's file ends somewhere else, and the first is gone. */
+    @Test
+    void aLostOrShortenedFileCutsNoLedgerShortWhileAnotherNodeIsDown() throws Exception {
+        List<Long> ledgers =
+                Stream.generate(() -> write(cluster.node(0), 9).id()).limit(12).toList();
+        cluster.stop(0, 1, 2);
+        for (int index = 0; index < ledgers.size(); index++) {
+            cluster.shorten(2, ledgers.get(index), (double) index / ledgers.size());
+        }
+
+        cluster.start(2);
+        assertThatThrownBy(cluster.node(2).seal(ledgers.getLast())::join).hasCauseInstanceOf(BKException.class);
+        cluster.start(1);
+        ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 9));
+
+        assertNodeTwoAloneHolds(ledgers, 9);
+    }
+
     @Test
     void aSealedLedgersWriterIsRefusedEvenIfEveryBookieHasForgottenTheSeal() throws Exception {
         Ledgers.Writer sealed = write(cluster.node(0), 5);

@@ -48,6 +48,21 @@ class SoleCopyTest {
     }
 
     @Test
+    void aLostOrShortenedFileIsReportedAsALoss() throws Exception {
+        long lost = write(cluster.node(0), 9).id();
+        long shortened = write(cluster.node(0), 9).id();
+        cluster.stop(0);
+        cluster.shorten(0, lost, 0);
+        cluster.shorten(0, shortened, 0.5);
+        cluster.start(0);
+
+        for (long ledgerId : List.of(lost, shortened)) {
+            assertLost(cluster.node(0).seal(ledgerId), "entry 9 of ledger " + ledgerId + " (samples) is missing");
+            assertThat(cluster.record(ledgerId).isClosed()).isFalse();
+        }
+    }
+
+    @Test
     void aDamagedEntryFailsOnlyTheReadsThatNeedIt() throws Exception {
         long ledgerId = cluster.writeAndClose(20);
         cluster.stop(0);

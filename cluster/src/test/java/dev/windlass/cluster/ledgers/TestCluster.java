@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -196,6 +197,17 @@ final class TestCluster implements AutoCloseable {
 
     void wipe(int node) throws IOException {
         DurableFiles.deleteTree(dataDir(node));
+    }
+
+    /** Keeps a share of a stopped node's file of a ledger, or deletes the file if that is 0. */
+    void shorten(int node, long ledgerId, double share) throws IOException {
+        Path file = fileOf(node, ledgerId);
+        if (share == 0) {
+            Files.delete(file);
+        } else {
+            byte[] bytes = Files.readAllBytes(file);
+            Files.write(file, Arrays.copyOf(bytes, (int) (share * bytes.length)));
+        }
     }
 
     /** Flips one bit in a stopped node's ledgers, at some distance from given bytes, and returns the file. */
