@@ -60,6 +60,10 @@ peaked at 398 MiB, so TLS now takes 40 MiB from the pages.
 
 **A stalled frame was first given 2 s,** and up to twice that by the way it was checked. By then the kernel had ended the connections that waited behind it.
 
+**Pages past the bound come from scratch files, and a full disk refused them with the disk's own exception.** In a step that was blamed on the job, and in a
+standby or a restore it ended the node. A roll-back after such a refusal was exact in 3,000 random trials, but a standby would apply the same half-applied
+changes again. So a state that is refused a page now counts as damaged, and its partition moves or is restored.
+
 ## Exports
 
 [195 exports in one second](coordinator-at-full-size.md#exports-that-all-start-at-once) overloaded a cluster because each asks every node, and each gave way to

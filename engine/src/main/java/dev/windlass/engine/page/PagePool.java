@@ -1,9 +1,12 @@
 package dev.windlass.engine.page;
 
+import dev.windlass.engine.EngineException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ public final class PagePool {
     private final SegmentAllocator system;
     private final Deque<MemorySegment> free = new ArrayDeque<>();
     private final @Nullable PagePool parent;
+    private final Consumer<String> onRefusal;
     private volatile long usedBytes;
     private volatile long reservedBytes;
 
@@ -33,10 +37,15 @@ public final class PagePool {
      * @param system gives memory that it has touched, and that lasts as long as the pool is used
      */
     public PagePool(int pageBytes, long capacityBytes, SegmentAllocator system) {
-        this(pageBytes, capacityBytes, system, null);
+        this(pageBytes, capacityBytes, system, null, _ -> {});
     }
 
-    private PagePool(int pageBytes, long capacityBytes, SegmentAllocator system, @Nullable PagePool parent) {
+    private PagePool(
+            int pageBytes,
+            long capacityBytes,
+            SegmentAllocator system,
+            @Nullable PagePool parent,
+            Consumer<String> onRefusal) {
         if (Integer.bitCount(pageBytes) != 1 || pageBytes < Long.BYTES) {
             throw new IllegalArgumentException("A page cannot have " + pageBytes + " bytes");
         }
@@ -44,11 +53,17 @@ public final class PagePool {
         this.capacityBytes = capacityBytes;
         this.system = system;
         this.parent = parent;
+        this.onRefusal = onRefusal;
     }
 
     /** Returns a pool that borrows this one's pages, so that its {@link #usedBytes} are those of one user. */
     public PagePool newAccount() {
-        return new PagePool(pageBytes, capacityBytes, system, this);
+        return newAccount(_ -> {});
+    }
+
+    /** Like {@link #newAccount()}. {@code onRefusal} is told before {@link #take} throws, since a job's code may be what catches that. */
+    public PagePool newAccount(Consumer<String> onRefusal) {
+        return new PagePool(pageBytes, capacityBytes, system, this, onRefusal);
     }
 
     public int pageBytes() {
@@ -73,10 +88,16 @@ public final class PagePool {
         return reservedBytes >= Math.min(usedBytes + bytes, capacityBytes);
     }
 
-    /** Takes a few more megabytes from the system, ahead of need. It holds up no other thread. */
+    /** Takes a few more megabytes from the system, ahead of need. It holds up no other thread, and throws like {@link #take}. */
     public void reserveMore() {
         long chunkBytes = Math.max((long) MIN_CHUNK_PAGES * pageBytes, Math.min(reservedBytes, MAX_CHUNK_BYTES));
-        MemorySegment chunk = system.allocate(chunkBytes, Long.BYTES);
+        MemorySegment chunk;
+        try {
+            chunk = system.allocate(chunkBytes, Long.BYTES);
+        } catch (UncheckedIOException e) {
+            throw EngineException.unavailable(
+                    "The memory for state is used up, and scratch space cannot take more: " + e.getMessage());
+        }
         synchronized (this) {
             for (long offset = 0; offset < chunkBytes; offset += pageBytes) {
                 free.addLast(chunk.asSlice(offset, pageBytes));
@@ -85,10 +106,16 @@ public final class PagePool {
         }
     }
 
-    /** Returns a page that may hold anything. */
+    /** Returns a page that may hold anything, or throws an {@link EngineException} if the system gives no more. */
     public MemorySegment take() {
         if (parent != null) {
-            MemorySegment page = parent.take();
+            MemorySegment page;
+            try {
+                page = parent.take();
+            } catch (EngineException e) {
+                onRefusal.accept(String.valueOf(e.getMessage()));
+                throw e;
+            }
             synchronized (this) {
                 usedBytes += pageBytes;
             }

@@ -1,5 +1,6 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.fiber.Fibers;
@@ -231,8 +232,12 @@ public final class Replicas implements LocalCopies {
                             Long::sum));
             long spare = pages.usedBytes() / USED_BYTES_PER_SPARE_BYTE
                     + bytesByOwner.values().stream().reduce(0L, Math::max);
-            while (!pages.hasSpare(spare)) {
-                node.fibers().compute(1, pages::reserveMore);
+            try {
+                while (!pages.hasSpare(spare)) {
+                    node.fibers().compute(1, pages::reserveMore);
+                }
+            } catch (EngineException _) {
+                // Whoever needs a page meets the same refusal, and reports it.
             }
         }
     }

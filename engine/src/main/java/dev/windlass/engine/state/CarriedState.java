@@ -69,10 +69,22 @@ public final class CarriedState implements AutoCloseable {
     private volatile boolean indexed = true;
 
     /** Creates empty state. What is seldom read goes to {@code folder} when it is {@linkplain #spill spilled}. */
-    public CarriedState(JobPlan job, int partition, int partitions, PagePool pool, Folder folder) {
+    public CarriedState(JobPlan job, int partition, int partitions, PagePool pages, Folder folder) {
         this.partition = partition;
         this.partitions = partitions;
-        this.pool = pool;
+        // A change that is refused a page is left half made, and nothing else would tell.
+        this.pool = pages.newAccount(damage::complete);
+        try {
+            addDeclaredParts(job, folder);
+        } catch (EngineException refusal) {
+            parts.forEach(Part::close);
+            throw refusal;
+        }
+        this.windowTables = new WindowTables(partition, pool);
+        parts.add(windowTables);
+    }
+
+    private void addDeclaredParts(JobPlan job, Folder folder) {
         Supplier<PageLog> nextLog = () -> {
             logs.add(new PageLog(pool, folder, "part-" + parts.size(), damage::complete));
             return logs.getLast();
@@ -89,8 +101,6 @@ public final class CarriedState implements AutoCloseable {
             archives.put(spec.name(), archive);
             parts.add(archive);
         }
-        this.windowTables = new WindowTables(partition, pool);
-        parts.add(windowTables);
     }
 
     public int partition() {
@@ -256,7 +266,7 @@ public final class CarriedState implements AutoCloseable {
         return logs.stream().mapToLong(PageLog::spilledBytes).sum();
     }
 
-    /** Completes, with what is wrong, if a spilled page turns out to be damaged. Every further use then says "unavailable". */
+    /** Completes, with what is wrong, if a spilled page is damaged or a new one is refused. Every further use then says "unavailable". */
     public CompletableFuture<String> damage() {
         return damage;
     }

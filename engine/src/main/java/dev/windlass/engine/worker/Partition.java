@@ -137,13 +137,18 @@ final class Partition {
         }
     }
 
+    /** If this fails, the restore loads the copy itself, and keeps trying. */
+    private void loadAhead(Replica replica) {
+        try {
+            shared.restoring().hold(replica::load);
+        } catch (EngineException e) {
+            LOG.debug("The local copy of partition {} cannot be loaded yet: {}", number, e.getMessage());
+        }
+    }
+
     private void runState(Replica replica, Committed kept) {
         try {
-            node.fibers()
-                    .forEach(
-                            List.<Runnable>of(
-                                    state::open, () -> shared.restoring().hold(replica::load)),
-                            Runnable::run);
+            node.fibers().forEach(List.<Runnable>of(state::open, () -> loadAhead(replica)), Runnable::run);
             StateLog log =
                     state.restore(journal -> shared.restoring().call(() -> new StateLog(node, journal, replica, kept)));
             var _ = log.state().damage().thenRun(() -> node.fibers().runInTurn(shared.onChange()));

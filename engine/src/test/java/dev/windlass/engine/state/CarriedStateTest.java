@@ -13,8 +13,11 @@ import dev.windlass.api.Schema;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +80,60 @@ class CarriedStateTest {
         }
         long forgotten = floor;
         assertThatThrownBy(() -> read(state, forgotten)).hasMessageContaining("no longer kept");
+    }
+
+    /** Changes that are half applied must not be applied again, nor read. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStateThatIsRefusedAnyOfItsPagesCountsAsDamaged(boolean indexedLater) {
+        CarriedState owner = newState();
+        SplittableRandom random = new SplittableRandom(1);
+        List<WindowChanges> log = new ArrayList<>();
+        for (int window = 0; window < 20; window++) {
+            write(owner, window, new Contents(new HashMap<>(), new ArrayList<>()), random);
+            log.add(owner.changes());
+        }
+        JobPlan job = new JobPlan(Schema.of(Long.class), List.of(), List.of(TABLE, new TableSpec("other", 1), ARCHIVE));
+
+        boolean refused = true;
+        for (int pages = 0; refused; pages++) {
+            PagePool pool = poolOf(pages);
+            List<CarriedState> made = new ArrayList<>();
+            try {
+                made.add(new CarriedState(job, 0, 1, pool, Folder.NONE));
+                if (indexedLater) {
+                    made.getFirst().deferIndexes();
+                }
+                log.forEach(changes -> made.getFirst().apply(changes, 0));
+                made.getFirst().buildIndexes();
+                refused = false;
+            } catch (EngineException refusal) {
+                assertThat(refusal.reason()).isEqualTo(EngineException.Reason.UNAVAILABLE);
+                assertThat(refusal).hasMessageContaining("The disk is full");
+                made.forEach(state ->
+                        assertThatThrownBy(() -> state.apply(log.getLast(), 0)).hasMessageContaining("damaged"));
+            }
+            made.forEach(CarriedState::close);
+            assertThat(refused || pages > 10).isTrue();
+        }
+    }
+
+    private static PagePool poolOf(int pages) {
+        AtomicBoolean full = new AtomicBoolean();
+        PagePool all = new PagePool(256, Long.MAX_VALUE, (bytes, alignment) -> {
+            if (full.get()) {
+                throw new UncheckedIOException(new IOException("The disk is full"));
+            }
+            return Arena.ofAuto().allocate(bytes, alignment);
+        });
+        while (all.reservedBytes() < 256L * pages) {
+            all.reserveMore();
+        }
+        while (all.reservedBytes() - all.usedBytes() > 256L * pages) {
+            var _ = all.take();
+        }
+        full.set(true);
+        return all.newAccount();
     }
 
     private static Contents write(CarriedState state, long window, Contents contents, SplittableRandom random) {

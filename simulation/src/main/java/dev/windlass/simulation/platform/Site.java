@@ -7,8 +7,12 @@ import dev.windlass.engine.platform.Platform;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -27,6 +31,7 @@ public final class Site {
     private final LedgerStore ledgers;
     private final List<SimDisk> disks;
     private final Lineup[] heardLineups;
+    private final BitSet outOfPages = new BitSet();
     private Lineup lineup;
     private Weather weather = Weather.CALM;
 
@@ -57,7 +62,7 @@ public final class Site {
                 new SimLedgers(this, process),
                 new SimMetadata(this, process),
                 scratch,
-                new PagePool(PAGE_BYTES, pageCapacityBytes, Arena.ofAuto()),
+                new PagePool(PAGE_BYTES, pageCapacityBytes, pageSourceOf(process.node())),
                 memory,
                 disk(process.node()).mountedBy(process, () -> ledgers.bytesOn(process.node())),
                 () -> heardLineups[process.node()]);
@@ -95,6 +100,21 @@ public final class Site {
     public void setDiskBytes(int node, long bytes) {
         topology.machine(node)
                 .limitDisk(bytes, () -> ledgers.bytesOn(node) + disk(node).bytes());
+    }
+
+    /** Refuses a node further pages, as happens when its memory is used up and its disk has no room for the overflow. */
+    public void setOutOfPages(int node, boolean out) {
+        outOfPages.set(node, out);
+    }
+
+    private SegmentAllocator pageSourceOf(int node) {
+        Arena arena = Arena.ofAuto();
+        return (bytes, alignment) -> {
+            if (outOfPages.get(node)) {
+                throw new UncheckedIOException(new IOException("The disk is full"));
+            }
+            return arena.allocate(bytes, alignment);
+        };
     }
 
     public Lineup lineup() {
