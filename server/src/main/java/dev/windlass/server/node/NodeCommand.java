@@ -43,9 +43,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -58,9 +56,6 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node of a cluster.", sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required options.
 public final class NodeCommand implements Callable<Integer> {
-    /** Lets a node that is leaving answer the call that told it so. */
-    private static final Duration FAREWELL = Duration.ofMillis(500);
-
     /** Covers an election, and must not hold up a stop of all nodes for long. */
     private static final Duration LONGEST_ANNOUNCEMENT = Duration.ofSeconds(2);
 
@@ -237,7 +232,7 @@ public final class NodeCommand implements Callable<Integer> {
                             }
                             Runtime.getRuntime().halt(departure.exitStatus());
                         },
-                        CompletableFuture.delayedExecutor(FAREWELL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
+                        new Farewell());
     }
 
     private void serveHttp(NodeConfig config, Backend backend, Capacity capacity, Optional<NodeSecurity> security) {
