@@ -3,12 +3,14 @@ package dev.windlass.cluster.ledgers;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.windlass.cluster.DirectBuffers;
+import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.WriteHandle;
 import org.apache.commons.lang3.reflect.MethodUtils;
@@ -68,10 +70,11 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .thenCompose(
                         entryId -> confirmedEnd.map(end -> end.include(entryId)).orElse(DONE))
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        close();
-                    }
+                .exceptionallyCompose(failure -> {
+                    close();
+                    boolean sealed = BKException.getExceptionCode(failure) == BKException.Code.LedgerFencedException;
+                    return failedFuture(
+                            sealed ? new LedgerSealed("Ledger " + id() + " is sealed: " + failure) : failure);
                 });
     }
 

@@ -6,6 +6,7 @@ import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,6 +90,14 @@ class LedgersTest {
             assertThat(size).isGreaterThanOrEqualTo(3 + confirmedAppends);
             seals.forEach(seal -> assertHolds(seal.join(), size));
         }
+    }
+
+    @Test
+    void aWriterLearnsThatItsLedgerWasSealed() {
+        Ledgers.Writer writer = write(cluster.node(0), 3);
+        cluster.node(1).seal(writer.id()).join();
+
+        assertThatThrownBy(writer.append(new byte[1])::join).hasCauseInstanceOf(LedgerSealed.class);
     }
 
     @Test

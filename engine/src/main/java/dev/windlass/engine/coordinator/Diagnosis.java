@@ -110,9 +110,10 @@ record Diagnosis(
             case REPAIRING -> "is checking or restoring copies";
             case DISK_FULL -> inWords(Lack.DISK, report);
         });
-        return problem.isEmpty()
-                ? status.apply(NodeState.UP, report.loop().activity())
-                : status.apply(NodeState.RECOVERING, problem);
+        String doing = problem.isEmpty() ? report.loop().activity() : problem;
+        return status.apply(
+                problem.isEmpty() ? NodeState.UP : NodeState.RECOVERING,
+                report.leaving() ? "is handing over its partitions before it stops" : doing);
     }
 
     private String whyDown(int node) {

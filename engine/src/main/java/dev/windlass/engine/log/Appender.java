@@ -3,6 +3,7 @@ package dev.windlass.engine.log;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -119,7 +120,10 @@ final class Appender {
             try {
                 fibers.await(oldest.synced());
             } catch (EngineException e) {
-                setTrouble("cannot append: " + e.getMessage());
+                // Every node that starts seals the ledgers that it holds. Those are replaced like full ones.
+                if (!(e.getCause() instanceof LedgerSealed)) {
+                    setTrouble("cannot append: " + e.getMessage());
+                }
                 while (!unconfirmed.isEmpty()) {
                     unsent.addFirst(unconfirmed.removeLast().append());
                 }

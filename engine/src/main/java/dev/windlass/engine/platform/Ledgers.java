@@ -101,6 +101,7 @@ public interface Ledgers {
         /**
          * Appends an entry, and confirms it once it and all earlier entries are synced on three nodes, or on every node
          * of a smaller cluster. If the future fails, all later ones do too, and only sealing shows which entries exist.
+         * The first that finds the ledger sealed fails with a {@link LedgerSealed}.
          */
         CompletableFuture<Void> append(byte[] entry);
     }

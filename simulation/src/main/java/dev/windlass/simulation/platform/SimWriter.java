@@ -1,5 +1,6 @@
 package dev.windlass.simulation.platform;
 
+import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.NodeProcess;
@@ -64,7 +65,7 @@ final class SimWriter extends SimReader implements Ledgers.Writer {
 
     private void sync(int target) {
         if (ledger.isSealed()) {
-            answer(() -> fail("it is sealed"));
+            answer(() -> fail(new LedgerSealed("Ledger " + id() + " is sealed")));
         } else if (world.chance(site.weather().storeFailure())) {
             answer(() -> fail("a copy reported an error"));
         } else if (ledger.holders().stream().allMatch(client::takesWrites)) {
@@ -116,7 +117,11 @@ final class SimWriter extends SimReader implements Ledgers.Writer {
     }
 
     private void fail(String reason) {
-        failure = new IOException("Cannot append to ledger " + id() + ": " + reason);
+        fail(new IOException("Cannot append to ledger " + id() + ": " + reason));
+    }
+
+    private void fail(IOException cause) {
+        failure = cause;
         while (!unconfirmed.isEmpty()) {
             unconfirmed.remove().completeExceptionally(failure);
         }
