@@ -48,6 +48,8 @@ class EveryLimitIT {
     /** With the streams and the other clients, that is all that such a node takes. */
     private static final int IDLE_CONNECTIONS = 1_000;
 
+    private static final int ADMITTED_STREAMS = 64;
+    private static final String OK = "HTTP/1.1 200";
     private static final int LONG_ID_LINKS = 20_000;
 
     private static final int STAR_LINKS = 100_000;
@@ -141,13 +143,20 @@ class EveryLimitIT {
                         1,
                         other -> other.post(
                                 "/v1/watchlists/all/add",
-                                accounts(LongStream.range(0, 2_000).boxed())))
+                                accounts(LongStream.range(0, 10_000).boxed())))
                 .text();
     }
 
+    /** The node has room for only some of them, so the first of each kind come before the crowd. */
     private void holdStreams() throws IOException {
+        List<String> kinds = List.of("/v1/events", "/v1/watchlists/all/events");
         for (int stream = 0; stream < 1_024 + 256; stream++) {
-            sockets.add(node.open(request(stream < 1_024 ? "/v1/events" : "/v1/watchlists/all/events")));
+            sockets.add(node.open(request(kinds.get(stream < 2 * 256 ? stream % 2 : 0))));
+            if (stream < ADMITTED_STREAMS) {
+                assertThat(sockets.getLast().getInputStream().readNBytes(OK.length()))
+                        .asString(UTF_8)
+                        .isEqualTo(OK);
+            }
         }
     }
 
