@@ -18,7 +18,7 @@ final class KeyFilter implements AutoCloseable {
     KeyFilter(PagePool pool, long bytes) {
         this.words = new PageArray(pool);
         this.bytes = bytes;
-        words.reserve(bytes);
+        words.reserveOrClose(bytes);
     }
 
     static long bytesFor(long keys) {

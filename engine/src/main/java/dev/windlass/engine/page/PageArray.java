@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -49,6 +50,16 @@ public final class PageArray implements AutoCloseable {
     public void reserve(long bytes) {
         while (capacityBytes() < bytes) {
             addPage();
+        }
+    }
+
+    /** Like {@link #reserve}, for a new array that nobody would close if it were refused a page. */
+    public void reserveOrClose(long bytes) {
+        try {
+            reserve(bytes);
+        } catch (EngineException refusal) {
+            close();
+            throw refusal;
         }
     }
 

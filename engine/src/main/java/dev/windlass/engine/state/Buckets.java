@@ -50,7 +50,7 @@ final class Buckets implements AutoCloseable {
 
     static Buckets empty(PagePool pool, PagedRows rows, int count) {
         Buckets buckets = new Buckets(pool, rows, count);
-        buckets.entries.reserve((long) count * Integer.BYTES);
+        buckets.entries.reserveOrClose((long) count * Integer.BYTES);
         return buckets;
     }
 

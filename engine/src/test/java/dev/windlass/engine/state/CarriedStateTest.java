@@ -85,7 +85,7 @@ class CarriedStateTest {
     /** Changes that are half applied must not be applied again, nor read. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aStateThatIsRefusedAnyOfItsPagesCountsAsDamaged(boolean indexedLater) {
+    void aStateThatIsRefusedAnyOfItsPagesCountsAsDamagedAndLeaksNone(boolean indexedLater) {
         CarriedState owner = newState();
         SplittableRandom random = new SplittableRandom(1);
         List<WindowChanges> log = new ArrayList<>();
@@ -114,6 +114,7 @@ class CarriedStateTest {
                         assertThatThrownBy(() -> state.apply(log.getLast(), 0)).hasMessageContaining("damaged"));
             }
             made.forEach(CarriedState::close);
+            assertThat(pool.usedBytes()).as("with %d pages", pages).isZero();
             assertThat(refused || pages > 10).isTrue();
         }
     }
