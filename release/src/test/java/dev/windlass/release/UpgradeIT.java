@@ -7,6 +7,7 @@ import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -37,19 +39,27 @@ class UpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
 
-    @Test
+    private Path older;
+    private Path newer;
+    private String oldRelease;
+
+    @BeforeEach
     @Timeout(value = 15, unit = TimeUnit.MINUTES)
-    void nodesOfBothReleasesWorkTogetherUnderEitherCoordinator() throws IOException {
-        Path older = install("windlass-old");
-        Path newer = install("windlass-new");
+    void startOnTheOlderRelease() throws IOException {
+        older = install("windlass-old");
+        newer = install("windlass-new");
         giveVersion(newer, NEW_VERSION);
         for (int node = 0; node < NODES; node++) {
             select(node, older);
             units.add(startUnit(node));
         }
-        String oldRelease = settledStatus().at("/nodes/0/release").asString();
+        oldRelease = settledStatus().at("/nodes/0/release").asString();
         publishNextWindow();
+    }
 
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void nodesOfBothReleasesWorkTogetherUnderEitherCoordinator() throws IOException {
         int last = coordinator();
         for (int node : List.of((last + 1) % NODES, (last + 2) % NODES)) {
             upgrade(node, newer);
@@ -81,7 +91,37 @@ class UpgradeIT {
                     .asString()
                     .endsWith(oldRelease);
             assertThat(lines).anyMatch(line -> line.endsWith(newRelease));
+            // A busy machine may give cause for other warnings.
+            assertThat(lines)
+                    .filteredOn(line -> line.contains("asked to restart") || line.contains("stops as planned"))
+                    .isNotEmpty()
+                    .allMatch(line -> line.contains(" INFO "));
         }
+    }
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void oneNodeGoesBackWithItsDirectoryOrOnAnEmptyOne() throws IOException {
+        upgrade(1, newer);
+        publishNextWindow();
+        select(1, older);
+        windlass("nodes", "restart", 1);
+        assertThat(settledStatus().at("/nodes/1/release").asString()).isEqualTo(oldRelease);
+        publishNextWindow();
+
+        units.get(1).descendants().forEach(ProcessHandle::destroy);
+        awaitExit(1);
+        Path data = directory.resolve("data-1");
+        giveFormat(data, 99);
+        units.set(1, startUnit(1));
+        awaitExit(1);
+        assertThat(Files.readString(log(1))).containsPattern("has format 99, and this release reads only formats 1 to");
+
+        Files.move(data, directory.resolve("refused"));
+        Files.createDirectory(data);
+        units.set(1, startUnit(1));
+        assertThat(settledStatus().at("/nodes/1/release").asString()).isEqualTo(oldRelease);
+        publishNextWindow();
     }
 
     @AfterEach
@@ -114,6 +154,15 @@ class UpgradeIT {
         }
     }
 
+    /** Marks a data directory as a release with another format would. */
+    private static void giveFormat(Path data, int format) throws IOException {
+        try (DirectoryStream<Path> markers = Files.newDirectoryStream(data, "windlass-format-*")) {
+            Path marker = markers.iterator().next();
+            String name = marker.getFileName().toString();
+            Files.move(marker, marker.resolveSibling(name.replaceFirst("\\d+", String.valueOf(format))));
+        }
+    }
+
     /** Points a machine's link at a release. */
     private void select(int node, Path release) throws IOException {
         new Programs(directory)
@@ -141,6 +190,10 @@ class UpgradeIT {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log(node).toFile()))
                 .start();
+    }
+
+    private void awaitExit(int node) {
+        units.get(node).onExit().orTimeout(5, TimeUnit.MINUTES).join();
     }
 
     /** Each window adds an account to one chain. */
