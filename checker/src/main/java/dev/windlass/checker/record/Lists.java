@@ -37,7 +37,17 @@ record Lists(Nodes nodes, Consumer<Event> history) {
         }
     }
 
-    void allow(int group) throws InterruptedException {
+    /** Empties the deny-list in one change, since each change takes seconds. */
+    void allowAll() throws InterruptedException {
+        var list = nodes.askUntilAnswered(Request.get("/v1/deny-list"), Reply::json);
+        if (!list.path("accounts").isEmpty() || !list.path("prefixes").isEmpty()) {
+            var entries = Map.of("accounts", list.path("accounts"), "prefixes", list.path("prefixes"));
+            Request remove = Request.postJson("/v1/deny-list/remove", entries);
+            nodes.askUntilAnswered(remove.patiently(), Reply::json);
+        }
+    }
+
+    private void allow(int group) throws InterruptedException {
         nodes.askUntilAnswered(denyListChange("remove", group), Reply::json);
     }
 

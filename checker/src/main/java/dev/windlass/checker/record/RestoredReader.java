@@ -48,10 +48,8 @@ public final class RestoredReader {
     private void readAndCarryOn(long backedUp) throws InterruptedException {
         read(backedUp, EnumSet.of(ReadKind.LABELS, ReadKind.MERGES));
         // The backup's deny-list may name accounts that the original had allowed again when it took the next links.
-        for (Event.Denial denial : past.all(Event.Denial.class)) {
-            if (denial.stage() == Event.DenialStage.ADDING) {
-                new Lists(restored, history).allow(denial.group());
-            }
+        if (!past.all(Event.Denial.class).isEmpty()) {
+            new Lists(restored, history).allowAll();
         }
         long last = Math.min(
                 backedUp + WINDOWS_AFTER, past.all(Event.Ended.class).getFirst().window());
