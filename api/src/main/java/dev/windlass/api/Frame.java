@@ -87,7 +87,8 @@ record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) 
         int word = offset + (int) (position >>> 6) * Long.BYTES;
         int shift = (int) position & (Long.SIZE - 1);
         long packed = in.getLong(word) >>> shift;
-        return unpack(shift + bits() > Long.SIZE ? packed | in.getLong(word + Long.BYTES) << -shift : packed);
+        long whole = shift + bits() > Long.SIZE ? packed | in.getLong(word + Long.BYTES) << -shift : packed;
+        return unpack(whole, mask(lowBits), mask(highBits));
     }
 
     /** Puts all the values that start at an offset into every {@code stride}th element of an array. */
@@ -98,11 +99,14 @@ record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) 
                 .order(in.order())
                 .asLongBuffer()
                 .get(words, 0, words.length - 2);
+        long lowMask = mask(lowBits);
+        long highMask = mask(highBits);
         long position = 0;
         for (int index = 0; index < count; index++, position += bits) {
             int word = (int) (position >>> 6);
             int shift = (int) position & (Long.SIZE - 1);
-            out[start + index * stride] = unpack(words[word] >>> shift | (words[word + 1] << 1) << ~shift);
+            out[start + index * stride] =
+                    unpack(words[word] >>> shift | (words[word + 1] << 1) << ~shift, lowMask, highMask);
         }
     }
 
@@ -125,8 +129,8 @@ record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) 
     }
 
     /** Ignores the bits above its own. */
-    private long unpack(long packed) {
-        return base + ((packed & mask(lowBits)) << lowShift) + (((packed >>> lowBits) & mask(highBits)) << highShift);
+    private long unpack(long packed, long lowMask, long highMask) {
+        return base + ((packed & lowMask) << lowShift) + (((packed >>> lowBits) & highMask) << highShift);
     }
 
     /** Returns the lowest bit that is set above the longest run of clear ones between set ones, or else the lowest of all. */

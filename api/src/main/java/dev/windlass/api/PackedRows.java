@@ -142,10 +142,10 @@ final class PackedRows implements RowView {
 
     private Rows unpack() {
         long[] fields = new long[size * width];
-        for (int field = 0; field < width; field++) {
-            if (has(HAS_KINDS)) {
-                unpackByKind(field, fields);
-            } else {
+        if (has(HAS_KINDS)) {
+            unpackByKind(fields);
+        } else {
+            for (int field = 0; field < width; field++) {
                 columns[field].getAll(fields, field, width);
             }
         }
@@ -156,17 +156,35 @@ final class PackedRows implements RowView {
         return rows;
     }
 
-    private void unpackByKind(int field, long[] fields) {
+    private void unpackByKind(long[] fields) {
+        int[] places = placesByKind();
         long[] byKind = new long[size];
-        int[] next = new int[KINDS];
-        for (int kind = 0, start = 0; kind < KINDS; start += kindSizes[kind++]) {
-            next[kind] = start;
-            if (kindSizes[kind] > 0) {
-                columns[kind * width + field].getAll(byKind, start, 1);
+        for (int field = 0; field < width; field++) {
+            for (int kind = 0, start = 0; kind < KINDS; start += kindSizes[kind++]) {
+                if (kindSizes[kind] > 0) {
+                    columns[kind * width + field].getAll(byKind, start, 1);
+                }
             }
+            gather(byKind, places, fields, field, width);
         }
+    }
+
+    /** Returns where each row is when they are ordered by kind. */
+    private int[] placesByKind() {
+        int[] next = new int[KINDS];
+        for (int kind = 1; kind < KINDS; kind++) {
+            next[kind] = next[kind - 1] + kindSizes[kind - 1];
+        }
+        int[] places = new int[size];
         for (int row = 0; row < size; row++) {
-            fields[row * width + field] = byKind[next[(int) kinds[row]]++];
+            places[row] = next[(int) kinds[row]]++;
+        }
+        return places;
+    }
+
+    private static void gather(long[] values, int[] places, long[] out, int start, int stride) {
+        for (int row = 0; row < places.length; row++) {
+            out[start + row * stride] = values[places[row]];
         }
     }
 

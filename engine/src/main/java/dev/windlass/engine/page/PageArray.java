@@ -89,6 +89,17 @@ public final class PageArray implements AutoCloseable {
         }
     }
 
+    /** Sets the elements from an index on to the first {@code count} of an array. */
+    public void setLongs(long index, long[] source, int count) {
+        for (int done = 0; done < count; ) {
+            long offset = (index + done) * Long.BYTES;
+            int start = (int) offset & offsetMask;
+            int part = Math.min(count - done, (offsetMask + 1 - start) / Long.BYTES);
+            MemorySegment.copy(source, done, pageAt(offset), JAVA_LONG_UNALIGNED, start, part);
+            done += part;
+        }
+    }
+
     public int getInt(long index) {
         long offset = index * Integer.BYTES;
         return memoryAt(offset).get(JAVA_INT_UNALIGNED, placeOf(offset));

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's rows in pages: their fields, and the text of their keys. Other threads may read earlier rows while one adds more. */
 final class PagedRows implements AutoCloseable {
+    /** Few enough for the processor's first cache. */
+    private static final int ROWS_PER_COPY = 512;
+
     private final int width;
 
     /** If there are any, a row is two longs: its key, and the word for its values. */
@@ -100,16 +103,26 @@ final class PagedRows implements AutoCloseable {
             fields.setLong(start + field, 0);
         }
         if (length > 0) {
-            addText(bytes, offset, length);
+            addText(size, bytes, offset, length);
         }
         return size++;
     }
 
+    /** Lays the rows out in the heap and copies them in bulk, because a restore runs this before single stores are optimised. */
     void addAll(Rows source) {
-        for (int row = 0; row < source.size(); row++) {
-            int slot = add(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
-            setValues(slot, source, row);
+        fields.reserve(((long) size + source.size()) * longsPerRow * Long.BYTES);
+        long[] laidOut = new long[Math.min(source.size(), ROWS_PER_COPY) * longsPerRow];
+        for (int from = 0; from < source.size(); from += ROWS_PER_COPY) {
+            int to = Math.min(from + ROWS_PER_COPY, source.size());
+            layOut(source, from, to, laidOut);
+            fields.setLongs(((long) size + from) * longsPerRow, laidOut, (to - from) * longsPerRow);
         }
+        for (int row = 0; source.hasBytes() && row < source.size(); row++) {
+            if (source.bytesLength(row) > 0) {
+                addText(size + row, source.bytes(), source.bytesOffset(row), source.bytesLength(row));
+            }
+        }
+        size += source.size();
     }
 
     boolean hasKey(int slot, long key, byte[] bytes, int offset, int length) {
@@ -183,20 +196,35 @@ final class PagedRows implements AutoCloseable {
         return slot & ~(slot >> (Integer.SIZE - 1));
     }
 
-    private void addText(byte[] bytes, int offset, int length) {
+    private void layOut(Rows source, int from, int to, long[] out) {
+        int next = 0;
+        for (int row = from; row < to; row++) {
+            out[next++] = source.get(row, 0);
+            if (packed != null) {
+                out[next++] = packed.wordFor(source.get(row, 1), source.get(row, 2));
+            } else {
+                for (int field = 1; field < width; field++) {
+                    out[next++] = source.get(row, field);
+                }
+            }
+        }
+    }
+
+    /** No later slot may have text. */
+    private void addText(int slot, byte[] bytes, int offset, int length) {
         if (length > Integer.MAX_VALUE - textBytes) {
             throw new IllegalStateException("The keys of one table hold at most 2 GiB of text in each partition");
         }
         text.reserve((long) textBytes + length);
         text.setBytes(textBytes, bytes, offset, length);
-        textEnds.reserve((size + 1L) * Integer.BYTES);
-        for (int slot = endCount; slot < size; slot++) {
-            textEnds.setInt(slot, textBytes);
+        textEnds.reserve((slot + 1L) * Integer.BYTES);
+        for (int earlier = endCount; earlier < slot; earlier++) {
+            textEnds.setInt(earlier, textBytes);
         }
-        textEnds.setInt(size, textBytes + length);
+        textEnds.setInt(slot, textBytes + length);
         textBytes += length;
         VarHandle.releaseFence();
-        endCount = size + 1;
+        endCount = slot + 1;
     }
 
     private int textEnd(int slot) {
