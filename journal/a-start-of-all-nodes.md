@@ -82,6 +82,59 @@ Seven nodes of `1200m` then shared four cores, with 28 partitions, 30 million ac
 
 No node was dropped, and no budget ran short. The first plan came after 9 s both times, because seven JVMs were starting on four cores.
 
+## Where the time goes
+
+Two more starts of the 25 machines took 32.3 s under load and 30.3 s without. In the last, one node made a flight recording, which also cost it its ahead-of-time cache.
+
+| Seconds after the kill | What that node did |
+|---|---|
+| 0 to 5 | It started, and waited for the voters. |
+| 5 to 14 | It loaded eight images, with both cores busy. The first three took about 5.5 s, in cold code, and the other five about 3 s. The plan came at 9 s, and held nothing up. |
+| 14 to 22 | It replayed journals and built indexes. For about 2 s of that it was half idle, just when the voters elected a new leader. |
+| from 22 | It had restored its partitions, and began to load standbys and to check its ledgers, at up to 290 MB a second. |
+| 30 | The last node was ready. We have no profile of that one. |
+
+We had guessed at stale images, and at standbys that compete with the owners. Neither was so on this node. Of 1,253 samples of Java code, about 450 were loading images, 275 building
+indexes and 100 replaying. Its standbys waited for its own partitions, and so did the reading through of its ledgers. The compilers took about a third of a core, and the kernel a quarter to a half of both.
+So the node is short of processor time, and no single thing takes most of it.
+
+A local node with 81 million accounts in 8 partitions, on two cores, showed the same. Its start took 16 CPU-seconds under async-profiler.
+
+| Part | CPU-seconds |
+|---|---|
+| the two compilers | 3.1 |
+| touching pages for the first time | 2.6 |
+| unpacking images | 2.2 |
+| building indexes | 2.0 |
+| storing rows | 1.7 |
+| the rest, such as starting the JVM, the voter and the bookie | 4.6 |
+
+We killed and started that node with each change in turn. The machine was busy with other work, and one build's times differ by 2 s.
+
+| Option | Seconds until lookups answer | Verdict |
+|---|---|---|
+| As it was | 7.0, 7.6, 7.3, 6.6, 6.7, 8.6 | |
+| Copy rows to their pages 512 at a time, and find the places of the kinds of row once for all fields | 6.2, 5.8, 8.2, 6.8, 7.9, 7.4 | Kept, on the figures below. In a whole start the gain is lost in the noise. |
+| That, and build an index by gathering entries in their own pages, with a counting sort of each page | 6.9, 7.2, 9.2 | Dropped. The sort took 0.6 CPU-seconds where probing takes 1.1. But gathering outside the heap took 1.8 instead of 0.6, and touching its borrowed pages 0.5. |
+| The first change, and `-XX:-AOTReplayTraining`, so that the cache's methods do not crowd the compilers' queues | 6.9, 7.1, 6.0 | Dropped, as no clear gain. |
+
+A small program then read 8.2 million rows of one of its images in a new JVM on two cores, into pages that had been touched. Old and new ran alternately.
+
+| Milliseconds | Before | After |
+|---|---|---|
+| unpacking | 570, 541, 518, 440 | 501, 413, 387, 396 |
+| storing | 323, 319, 321, 254 | 159, 130, 126, 134 |
+| storing, the third time in that JVM | 219, 267, 213, 160 | 105, 87, 127, 82 |
+
+That is about one CPU-second in fourteen, so tuning these loops will not bring 30 s down to 15. We have not tried the options that might.
+
+| Option | What it would save | What it would cost |
+|---|---|---|
+| Keep the pages in a mapped file that outlasts the process | Touching, unpacking, storing and indexing, which are half of a start. | A killed process leaves them half written, so they need a way back to a sound state. It does not help after a reboot. |
+| Keep the voters' leader while its node restores | The election, which came 5 to 8 s after the plan in two of the three starts. | A leader that is really slow would stay that long. |
+| Rehearse a restore for the cache | Some of the 1.6 of 9.7 CPU-seconds that the local node's compute threads spent in code that was not yet optimised. | A second start in the rehearsal. |
+| Put off the check of ledgers until all nodes have restored | Competition with the replays that this bookie serves to slower nodes. | Damage is found some seconds later. |
+
 ## What still feeds on itself
 
 Seven nodes with TLS were ready after 14 s on four cores. On one core they took 115 s, and a new cluster was not ready after 120 s. The voters' leader found its commits slow and
