@@ -112,7 +112,12 @@ final class FailureWatch {
         }
     }
 
-    private void noteSlow(SlowNode slow, Plan plan) {
+    private void noteSlow(SlowNode slow, Plan stored) {
+        // An earlier coordinator may have moved its partitions already.
+        Plan plan = node.view()
+                .planWhenFoundSlow(slow.node())
+                .filter(known -> known.epoch() > 0)
+                .orElse(stored);
         // It has looked slow for at least as long as that is tolerated, if only to an earlier coordinator.
         long since = Math.min(
                 lackingSince(slow.node(), Lack.SPEED), time() - Lack.SPEED.firstRounds() * herald.roundMillis());

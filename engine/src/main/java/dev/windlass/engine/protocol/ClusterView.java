@@ -8,7 +8,9 @@ import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +37,7 @@ public final class ClusterView {
     private final Signal changed;
     private final SteadyClock latestTime;
     private final AtomicReference<Publication> publication = new AtomicReference<>(Publication.NONE);
+    private final Map<Integer, Plan> plansWhenFoundSlow = new HashMap<>();
     private volatile Plan plan;
     private volatile Followers followers;
     private int announcedFollowers;
@@ -76,6 +79,8 @@ public final class ClusterView {
         heardAt = fibers.now();
         downNodes = directive.downNodes();
         slowNodes = directive.slowNodes();
+        plansWhenFoundSlow.keySet().removeIf(node -> !isSlow(node));
+        slowNodes.forEach(slow -> plansWhenFoundSlow.putIfAbsent(slow.node(), plan));
         announcedFollowers = directive.followers();
         coordinator = sender;
         term = directive.term();
@@ -158,6 +163,11 @@ public final class ClusterView {
 
     public List<SlowNode> slowNodes() {
         return slowNodes;
+    }
+
+    /** Returns the last plan that this node heard of before it heard that the given one is slow. */
+    public Optional<Plan> planWhenFoundSlow(int node) {
+        return Optional.ofNullable(plansWhenFoundSlow.get(node));
     }
 
     /** Any thread may call this. */

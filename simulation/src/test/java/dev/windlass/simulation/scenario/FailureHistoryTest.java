@@ -25,11 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FailureHistoryTest {
     private static final int OUT_MILLIS = 12_000;
 
-    private final Scenario s = new Scenario(1);
+    /** The longest that the simulated metadata store takes to replace its leader. No plan can be stored meanwhile. */
+    private static final long ELECTION_MILLIS = 3_000;
 
-    FailureHistoryTest() {
-        s.clock = ClockMode.WALL;
-    }
+    private Scenario s = scenario(1);
 
     @ParameterizedTest
     @CsvSource({
@@ -46,6 +45,7 @@ class FailureHistoryTest {
             s.world.sleep(5_000);
             int victim = ofCoordinator ? coordinator() : worker();
             s.clients.leaveOut(Set.of(victim));
+            long failoverMillis = 1_000 + (victim == s.cluster.site().metadataLeader() ? ELECTION_MILLIS : 0);
             long beganAt = now();
 
             Runnable cure = inflict(cause, victim);
@@ -60,10 +60,28 @@ class FailureHistoryTest {
             assertThat(failure.beganAt() - beganAt).isBetween(-500L, cause == Cause.SLOW ? 4_000L : 500L);
             assertThat(failure.endedAt()).isBetween(beganAt + OUT_MILLIS, now());
             assertThat(failure.cost().partitions()).isEqualTo(s.partitions / s.nodes);
-            assertThat(failure.cost().recoveryMillis()).isBetween(1L, cause == Cause.CRASH ? 1_000L : OUT_MILLIS);
+            assertThat(failure.cost().recoveryMillis())
+                    .isBetween(1L, cause == Cause.CRASH ? failoverMillis : OUT_MILLIS);
             assertThat(failure.cost().worstLagMillis()).isEqualTo(worstLagDuring(failure));
             assertThat(logLines("WARN")).singleElement().asString().contains(detail);
             assertThat(logLines("is up again")).singleElement().asString().contains(failure.costInWords());
+        });
+    }
+
+    /** It may or may not get as far as storing a plan without itself before it is succeeded. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9})
+    void aSlowCoordinatorsPartitionsAreCountedWhoeverHasMovedThem(int seed) {
+        s = scenario(seed);
+        s.run(() -> {
+            int victim = coordinator();
+            s.clients.leaveOut(Set.of(victim));
+            inflict(Cause.SLOW, victim);
+            s.await("recover", () -> failures().stream().anyMatch(failure -> !failure.isRecovering()));
+
+            assertThat(failures())
+                    .extracting(Failure::node, failure -> failure.cost().partitions())
+                    .containsExactly(tuple(victim, s.partitions / s.nodes));
         });
     }
 
@@ -205,6 +223,12 @@ class FailureHistoryTest {
                     .allMatch(window -> window.publishedAt() - window.dueAt() < 5_000);
             assertThat(failures()).isEmpty();
         });
+    }
+
+    private static Scenario scenario(int seed) {
+        Scenario scenario = new Scenario(seed);
+        scenario.clock = ClockMode.WALL;
+        return scenario;
     }
 
     private Runnable inflict(Cause cause, int node) {
