@@ -111,7 +111,7 @@ class SlowNodeTest {
             s.world.after(1_000_000, () -> machine(4).setComputeDelayMillis(0));
             long start = s.world.millis();
             s.clients.publish(0);
-            assertThat(s.world.millis() - start).isGreaterThan(39_000);
+            assertThat(s.world.millis() - start).isGreaterThan(40_000);
         });
     }
 
