@@ -2,8 +2,11 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.Tuning;
 import dev.windlass.simulation.world.Topology;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,11 +41,7 @@ class StaleOwnerTest {
             s.cluster.process(stale.getFirst()).resume();
             for (int turn = 0; turn < 10; turn++) {
                 for (int node : List.of(asker, stale.getFirst())) {
-                    if (read.equals("results")) {
-                        s.clients.reader().results(node, 1);
-                    } else {
-                        s.clients.reader().input(node, 1);
-                    }
+                    read(s, read, node);
                 }
                 s.world.sleep(300);
             }
@@ -51,5 +50,87 @@ class StaleOwnerTest {
             topology.mend(List.of(coordinator), stale);
             s.clients.verify(2);
         });
+    }
+
+    /** A coordinator holds no trial for a node that an earlier one has dropped, so old answers are enough to earn it a place. */
+    @ParameterizedTest
+    @ValueSource(strings = {"results", "input"})
+    void norWhenItGetsItsPartitionBackInAPlanThatItDoesNotHear(String read) {
+        Scenario s = new Scenario(1);
+        s.nodes = 6;
+        s.partitions = s.nodes;
+        s.tuning = s.tuning.withStandbys(Tuning.Standbys.NONE);
+        s.run(() -> {
+            // It is no voter, so it cannot make itself the coordinator.
+            int stale = s.nodes - 1;
+            s.submit(0, 20);
+            s.clients.publish(0);
+            int partition = IntStream.range(0, s.partitions)
+                    .filter(any -> ownerOf(s, any) == stale)
+                    .findFirst()
+                    .orElseThrow();
+            s.clients.leaveOut(Set.of(stale));
+            s.cluster.process(stale).pause();
+            for (int batch = 0; batch < 30; batch++) {
+                s.submit(1, 5);
+            }
+            s.clients.publish(1);
+            // The partition's next move must not wait for an election, which would outlast the stale node's place.
+            do {
+                restart(s, s.clients.status().coordinator());
+                if (ownerOf(s, partition) == s.cluster.site().metadataLeader()) {
+                    restart(s, ownerOf(s, partition));
+                }
+            } while (List.of(s.clients.status().coordinator(), s.cluster.site().metadataLeader())
+                    .contains(ownerOf(s, partition)));
+            int coordinator = s.clients.status().coordinator();
+            Topology topology = s.cluster.site().topology();
+
+            topology.cut(List.of(coordinator), List.of(stale));
+            s.cluster.process(stale).resume();
+            s.await(
+                    "let the node join",
+                    () -> !s.world.runLog().linesWith("goes on: 6 of 6").isEmpty());
+            int owner = ownerOf(s, partition);
+            s.cluster.crash(owner);
+            s.await(
+                    "give the node a partition",
+                    () -> s.clients.status().nodes().get(stale).partitions() > 0);
+            // The coordinator itself cannot reach the node.
+            for (int turn = 0; turn < 5; turn++) {
+                s.cluster.nodes().stream()
+                        .filter(node -> node != owner && node != coordinator)
+                        .forEach(node -> read(s, read, node));
+                s.world.sleep(50);
+            }
+
+            topology.mend(List.of(coordinator), List.of(stale));
+            s.cluster.start(owner);
+            s.clients.verify(2);
+        });
+    }
+
+    private static void read(Scenario s, String what, int node) {
+        if (what.equals("results")) {
+            s.clients.reader().results(node, 1);
+        } else {
+            s.clients.reader().input(node, 1);
+        }
+    }
+
+    private static void restart(Scenario s, int node) {
+        s.cluster.crash(node);
+        s.world.sleep(5_000);
+        s.cluster.start(node);
+        s.world.sleep(15_000);
+    }
+
+    /** The status only counts each node's partitions. */
+    private static int ownerOf(Scenario s, int partition) {
+        String line = s.world
+                .runLog()
+                .linesWith("Partition " + partition + " is restored")
+                .getLast();
+        return Integer.parseInt(line.replaceFirst(".*? node (\\d+) .*", "$1"));
     }
 }
