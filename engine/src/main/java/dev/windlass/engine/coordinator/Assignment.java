@@ -52,6 +52,7 @@ final class Assignment {
 
     private final List<Integer> orphans = new ArrayList<>();
     private final List<Integer> damaged = new ArrayList<>();
+    private final Set<Handover> begun = new HashSet<>();
 
     /** A partition that should go to another node. */
     record Handover(int partition, int to) {}
@@ -101,6 +102,11 @@ final class Assignment {
         damaged.addAll(partitions);
     }
 
+    /** Notes the handovers that nodes have been told to load. Their reports show that only a round later. */
+    void noteBegun(List<Handover> handovers) {
+        begun.addAll(handovers);
+    }
+
     Copies copies() {
         return copies;
     }
@@ -120,7 +126,9 @@ final class Assignment {
             for (int partition : share.kept()) {
                 after.values().stream()
                         .filter(to -> hasRoom(to, partition))
-                        .min(BY_SIZE.thenComparing(warmestFirst(partition)))
+                        .min(BY_SIZE.thenComparing(
+                                to -> new Handover(partition, to.node()),
+                                byProgress().reversed()))
                         .ifPresent(to -> {
                             to.received().add(partition);
                             handovers.add(new Handover(partition, to.node()));
@@ -133,11 +141,10 @@ final class Assignment {
             if (largest - needy.size() <= 1) {
                 return handovers;
             }
-            // Preferring the warmest copy also keeps the choice from changing while that copy is being loaded.
             int partition = after.values().stream()
                     .filter(share -> share.size() == largest)
                     .flatMap(share -> share.kept().stream())
-                    .max(Comparator.comparing(candidate -> copies.warmth(needy.node(), candidate)))
+                    .max(Comparator.comparing(candidate -> new Handover(candidate, needy.node()), byProgress()))
                     .orElseThrow();
             if (!hasRoom(needy, partition)) {
                 after.remove(needy.node());
@@ -245,6 +252,18 @@ final class Assignment {
                 .filter(shares::containsKey)
                 .map(shares::get)
                 .toList();
+    }
+
+    /** By the reports alone, a load that has been called off would look further on than the one that replaced it, in every round. */
+    private Comparator<Handover> byProgress() {
+        return Comparator.comparing(this::expectedWarmth).thenComparing(begun::contains);
+    }
+
+    private Copy.Warmth expectedWarmth(Handover handover) {
+        Copy.Warmth reported = copies.warmth(handover.to(), handover.partition());
+        return begun.contains(handover) && !reported.isAtLeast(Copy.Warmth.CATCHING_UP)
+                ? Copy.Warmth.CATCHING_UP
+                : reported;
     }
 
     private Comparator<Share> warmestFirst(int partition) {

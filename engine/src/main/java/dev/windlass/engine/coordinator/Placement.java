@@ -41,6 +41,7 @@ final class Placement {
     private final Timeout someReady;
     private @Nullable Map<Integer, Duties> duties;
     private @Nullable Plan reviewed;
+    private List<Assignment.Handover> handovers = List.of();
     private Set<Integer> opening = Set.of();
     private boolean allReady;
     private int unprotected;
@@ -65,7 +66,9 @@ final class Placement {
                         || quarantine.isSlow(other)
                         || damage.keepsOut(other))
                 .forEach(leaving::add);
-        return new Assignment(plan, members, leaving, Copies.reportedTo(roster), budget.loads());
+        Assignment assignment = new Assignment(plan, members, leaving, Copies.reportedTo(roster), budget.loads());
+        assignment.noteBegun(handovers);
+        return assignment;
     }
 
     /**
@@ -103,7 +106,7 @@ final class Placement {
         sinceReview.restart();
 
         Assignment assignment = assignment(plan, plan.members());
-        List<Assignment.Handover> handovers = assignment.handovers();
+        handovers = assignment.handovers();
         long ready = handovers.stream().filter(assignment::isReady).count();
         allReady = ready == handovers.size();
         someReady.runWhile(ready > 0);

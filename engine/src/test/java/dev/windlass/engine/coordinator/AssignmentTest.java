@@ -57,6 +57,21 @@ class AssignmentTest {
     }
 
     @Test
+    void handoversThatHaveBegunAreKeptWhileTheReportsStillShowEarlierOnes() {
+        Plan five = next(NONE, members(0, 1, 2, 3, 4));
+        Plan back = next(next(five, members(0, 1, 3, 4)), five.members());
+        Copies earlier = new Copies(Map.of(2, copiesOfOwned(five, 2, Copy.Warmth.CATCHING_UP)));
+        List<Assignment.Handover> begun =
+                new Assignment(back, back.members(), Set.of(), Copies.NONE, Loads.UNKNOWN).handovers();
+        Assignment assignment = new Assignment(back, back.members(), Set.of(), earlier, Loads.UNKNOWN);
+        assertThat(Set.copyOf(assignment.handovers())).isNotEqualTo(Set.copyOf(begun));
+
+        assignment.noteBegun(begun);
+
+        assertThat(assignment.handovers()).containsExactlyInAnyOrderElementsOf(begun);
+    }
+
+    @Test
     void aHandoverNeverMakesWindowsWaitForARestore() {
         Plan five = next(NONE, members(0, 1, 2, 3, 4));
         Plan back = next(next(five, members(0, 1, 3, 4)), five.members());
