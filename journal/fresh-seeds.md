@@ -22,6 +22,8 @@ No run gave a wrong answer or lost a record.
 | Late records after a power cut of all nodes, in 1 of 150 runs | A restarted node was taken to have refused its clients, who then retry within 2 s. But a request to a machine without power hangs for 4 s first. | Windows wait until 6.25 s after the process's start. | 0 of 600 |
 | A read waited for the failover of an owner that was cut off at a commit, in 14 of 200 | The owner's report overtook its notice to the standby, and the cut lost the notice. | The standby confirms the notice, and the owner waits up to 40 ms for that. | 0 of 200 |
 | A read waited for a new coordinator, in 1 of 50 rounds | The next window was published during the read, and the node forgot the totals of the one being read. | A read keeps the commit that it began with. | That seed passes. |
+| A slow coordinator's failure had cost no partitions, in 15 of 41 runs | It had stored a plan without itself, and its successor counted in that plan. | Each node remembers the plan under which a node was found slow. | 0 of 909 |
+| A node that had returned never got work, in 12 of 162 runs | The choice of a handover went by reports that are one round old. Once it had changed, it changed back in every round, and each change restarted the load. | The coordinator prefers the handovers that it has begun. | 0 of 162 |
 
 My first test for the late records had twenty clients, and passed without the change. The first of them to get through looked like the head of a queue, and
 the window waited for the rest. One client alone was late every time.
