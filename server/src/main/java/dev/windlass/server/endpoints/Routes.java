@@ -27,6 +27,7 @@ public final class Routes {
     private static final int MAX_CONTROLS = 256;
     private static final int MAX_PAGES = 64;
     private static final int MAX_PROBES = 64;
+    private static final int MAX_DESCRIPTIONS = 1_024;
     private static final int MAX_WAITS = 1_024;
     private static final int MAX_COUNTS = 16;
     private static final int MAX_LIST_CALLS = 32;
@@ -45,6 +46,7 @@ public final class Routes {
         Lane controls = new Lane("status and clock calls", MAX_CONTROLS, Use.CONTROL);
         Lane pages = new Lane("files of the console", MAX_PAGES, Use.CONTROL);
         Lane probes = new Lane("health checks", MAX_PROBES, Use.CONTROL);
+        Lane descriptions = new Lane("descriptions of windows", MAX_DESCRIPTIONS, Use.WINDOWS);
         Lane waits = new Lane("calls that wait for windows", MAX_WAITS, Use.WAITS);
         Lane exports = new Lane("exports", MAX_EXPORTS, Use.EXPORTS);
         Lane counts = new Lane("counts of busiest accounts", MAX_COUNTS, Use.EXPORTS);
@@ -56,7 +58,7 @@ public final class Routes {
         Ingest ingest = new Ingest(backend);
         Control control = new Control(backend);
         Holding holding = new Holding(backend);
-        Windows windows = new Windows(backend);
+        Windows windows = new Windows(backend, waits);
         Accounts accounts = new Accounts(backend);
         Rings rings = new Rings(backend);
         Jobs jobs = new Jobs(backend);
@@ -94,8 +96,10 @@ public final class Routes {
                 post("/v1/nodes/replace", ADMIN, controls, resizing::replace).withBody(),
                 post("/v1/nodes/cancel", ADMIN, controls, resizing::cancel),
                 post("/v1/nodes/restart", ADMIN, controls, resizing::restart).withBody(),
-                get("/v1/windows/latest", ANY_ROLE, waits, windows::latest).taking("window", "at", "wait"),
-                get("/v1/windows/{window}", ANY_ROLE, waits, windows::numbered).taking("window", "at", "wait"),
+                get("/v1/windows/latest", ANY_ROLE, descriptions, windows::latest)
+                        .taking("window", "at", "wait"),
+                get("/v1/windows/{window}", ANY_ROLE, descriptions, windows::numbered)
+                        .taking("window", "at", "wait"),
                 get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream)
                         .taking("window", "at"),
                 get("/v1/accounts/{account}", READ, lookups, accounts::one)

@@ -1,8 +1,10 @@
 package dev.windlass.server.endpoints;
 
 import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.text.Durations;
 import java.time.Duration;
@@ -10,7 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Describes published windows, and waits for them. */
-record Windows(Backend backend) {
+record Windows(Backend backend, Lane waits) {
     private static final Duration MAX_WAIT = Duration.ofHours(1);
     private static final Duration FIRST_WINDOW_POLL = Duration.ofMillis(50);
 
@@ -27,15 +29,39 @@ record Windows(Backend backend) {
             long publishedAt,
             long retryWaitMs) {}
 
-    void latest(Call call, Reply reply) throws InterruptedException {
-        Duration wait = waitOf(call);
-        Optional<Long> named = backend.windowInQuery(call);
-        long window = named.isPresent() ? named.get() : awaitAny(wait).orElseGet(backend::latestWindow);
-        reply.json(describe(window, wait));
+    private interface Search {
+        Description find(Duration wait) throws InterruptedException;
     }
 
-    void numbered(Call call, Reply reply) {
-        reply.json(describe(backend.windowInPath(call), waitOf(call)));
+    void latest(Call call, Reply reply) throws InterruptedException {
+        Optional<Long> named = backend.windowInQuery(call);
+        answer(
+                call,
+                reply,
+                wait -> describe(
+                        named.isPresent() ? named.get() : awaitAny(wait).orElseGet(backend::latestWindow), wait));
+    }
+
+    void numbered(Call call, Reply reply) throws InterruptedException {
+        long window = backend.windowInPath(call);
+        answer(call, reply, wait -> describe(window, wait));
+    }
+
+    /** Streams and waits can fill their lane for hours, so a call goes there only if it has to wait. */
+    private void answer(Call call, Reply reply, Search search) throws InterruptedException {
+        Duration wait = waitOf(call);
+        long startNanos = System.nanoTime();
+        try {
+            reply.json(search.find(Duration.ZERO));
+        } catch (EngineException e) {
+            Duration left = wait.minusNanos(System.nanoTime() - startNanos);
+            boolean mayPass = e.reason() == EngineException.Reason.NOT_PUBLISHED
+                    || e.reason() == EngineException.Reason.UNAVAILABLE;
+            if (!mayPass || !left.isPositive()) {
+                throw e;
+            }
+            call.room().finishIn(waits, () -> reply.json(search.find(left)));
+        }
     }
 
     Description describe(long window, Duration wait) {

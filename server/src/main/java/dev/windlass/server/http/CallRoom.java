@@ -4,6 +4,7 @@ import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -28,17 +29,23 @@ public final class CallRoom implements AutoCloseable {
     private final MemoryAccount account;
     private final Reservation reservation;
     private final CallMemory memory;
-    private final Runnable onDelay;
+    private final Optional<Lane.Pass> pass;
     private long ownBytes;
     private long waitedNanos;
     private boolean delayed;
 
-    /** {@code onDelay} is told once, before the call first waits or is refused. */
-    CallRoom(MemoryAccount account, Lane lane, Runnable onDelay) {
+    /** What is left of a call. */
+    @FunctionalInterface
+    public interface Rest {
+        void run() throws InterruptedException;
+    }
+
+    /** The call's {@code pass}, if it has one yet, is told once, before the call first waits or is refused. */
+    CallRoom(MemoryAccount account, Lane lane, Optional<Lane.Pass> pass) {
         this.account = account;
         this.reservation = account.open(lane.use());
         this.memory = new CallMemory(reservation);
-        this.onDelay = onDelay;
+        this.pass = pass;
         this.ownBytes = lane.onlyWaits() ? WAITING_CALL_BYTES : WORKING_CALL_BYTES;
     }
 
@@ -68,6 +75,17 @@ public final class CallRoom implements AutoCloseable {
         reservation.resize(memory.heldBytes());
     }
 
+    /** Gives back this call's memory and its place, and runs the rest of it in a lane of calls that only wait. */
+    public void finishIn(Lane waits, Rest rest) throws InterruptedException {
+        close();
+        pass.ifPresent(Lane.Pass::close);
+        try (Lane.Pass place = waits.enterWithoutThread();
+                CallRoom room = new CallRoom(account, waits, Optional.of(place))) {
+            room.holdOnly(0);
+            rest.run();
+        }
+    }
+
     /** Has {@link #holdOnly} go on counting bytes that have been taken. */
     void keep(long bytes) {
         ownBytes += bytes;
@@ -93,7 +111,7 @@ public final class CallRoom implements AutoCloseable {
         }
         if (!delayed) {
             delayed = true;
-            onDelay.run();
+            pass.ifPresent(Lane.Pass::noteDelay);
         }
         CompletableFuture<Void> granted = reservation.growWhenFree(total);
         if (!await(granted, USUAL_WAIT) && !(reservation.isOldest() && await(granted, USUAL_WAIT.plus(EXTRA_WAIT)))) {

@@ -44,7 +44,7 @@ public final class Lane {
 
     /** Tells whether its requests do little but wait, and so can do with virtual threads. */
     boolean onlyWaits() {
-        return use == Use.WAITS;
+        return use == Use.WAITS || use == Use.WINDOWS;
     }
 
     /** {@code key} is the request's idempotency key, or empty. */
@@ -92,6 +92,7 @@ public final class Lane {
     final class Pass implements AutoCloseable {
         private final String key;
         private final Optional<CallThreads> threads;
+        private boolean closed;
 
         private Pass(String key, Optional<CallThreads> threads) {
             this.key = key;
@@ -104,8 +105,12 @@ public final class Lane {
 
         @Override
         public void close() {
-            threads.ifPresent(CallThreads::give);
             synchronized (Lane.this) {
+                if (closed) {
+                    return;
+                }
+                closed = true;
+                threads.ifPresent(CallThreads::give);
                 requests--;
                 heldThreads -= threads.isPresent() ? 1 : 0;
             }

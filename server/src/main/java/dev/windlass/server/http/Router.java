@@ -98,7 +98,7 @@ final class Router extends Handler.Abstract.NonBlocking {
         Runnable answer = () -> exchange.orFail(visit, () -> {
             try (Lane.Pass pass =
                             route.lane().enter(Objects.requireNonNullElse(arrival.idempotencyKey(), ""), threads);
-                    CallRoom room = new CallRoom(memory, route.lane(), pass::noteDelay)) {
+                    CallRoom room = new CallRoom(memory, route.lane(), Optional.of(pass))) {
                 room.holdOnly(0);
                 exchange.newReply(visit).sendAnswer(route.endpoint(), Call.of(exchange.request(), match, room, visit));
             }
@@ -114,7 +114,7 @@ final class Router extends Handler.Abstract.NonBlocking {
     /** Tells whether it has taken the request on. It does not if that would mean waiting for memory. */
     private boolean tryWithoutThread(Exchange exchange, RouteTable.Match match, Guard.Visit visit) {
         Route route = match.route();
-        CallRoom room = new CallRoom(memory, route.lane(), () -> {});
+        CallRoom room = new CallRoom(memory, route.lane(), Optional.empty());
         if (!room.tryHoldWithoutThread()) {
             room.close();
             return false;
