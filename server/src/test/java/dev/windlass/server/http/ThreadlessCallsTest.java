@@ -42,6 +42,9 @@ class ThreadlessCallsTest {
                 calls.add(node.open(get(number, "close")));
             }
             RunningCluster.await("all calls to start", () -> unanswered.size() == PLACES);
+            assertThat(capacity.memory().reservedBytes(Use.READS))
+                    .as("room for a fiber each, which they take when a node fails")
+                    .isEqualTo(PLACES * (28L << 10));
             assertThat(node.get("/0").status()).isEqualTo(429);
 
             calls.removeLast().close();
