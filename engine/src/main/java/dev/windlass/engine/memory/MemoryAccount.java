@@ -184,6 +184,18 @@ public final class MemoryAccount {
         resize(reservation, 0);
     }
 
+    void stepAside(Reservation reservation) {
+        synchronized (this) {
+            balanceOf(reservation.use()).oldestFirst.remove(reservation);
+        }
+        // The next oldest may be waiting.
+        resize(reservation, reservation.bytes());
+    }
+
+    synchronized void rejoin(Reservation reservation) {
+        balanceOf(reservation.use()).oldestFirst.add(reservation);
+    }
+
     private List<Waiter> serveWaiters() {
         List<Waiter> served = new ArrayList<>();
         boolean poolAwaited = false;

@@ -52,6 +52,16 @@ public final class Reservation implements AutoCloseable {
         return account.isOldest(this);
     }
 
+    /** Keeps its bytes, but no longer counts as its use's oldest. That is for a holder that is about to lie idle. */
+    public void stepAside() {
+        account.stepAside(this);
+    }
+
+    /** Ends {@link #stepAside}. It becomes the oldest after all that are open now. */
+    public void rejoin() {
+        account.rejoin(this);
+    }
+
     /** The more urgent one comes first, and then the older. */
     boolean comesBefore(Reservation other) {
         return use.urgency() == other.use.urgency()

@@ -5,14 +5,16 @@ import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.wire.Rpc;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * Puts a query to some partitions of one node.
  *
  * @param epoch one in which, or before which, the window was published
  * @param bulk whether it is for an export, which waits its turn and is never refused
+ * @param rank the same in all of a read's requests. A node that cannot answer all takes the lowest first.
  */
-public record Ask(long epoch, long window, String query, List<PartitionRows> requests, boolean bulk)
+public record Ask(long epoch, long window, String query, List<PartitionRows> requests, boolean bulk, long rank)
         implements Request<Ask.Answers> {
     /** The answers of the partitions whose window the node has. It waits for none of the others. */
     public record Answers(List<PartitionRows> found) {
@@ -21,8 +23,13 @@ public record Ask(long epoch, long window, String query, List<PartitionRows> req
         }
     }
 
+    /** Scrambles a read's number, so that no node's reads are favoured, and a client that tries again has a new chance. */
+    static long rankOf(int node, long read) {
+        return new SplittableRandom(((long) node << Integer.SIZE) + read).nextLong();
+    }
+
     Ask of(List<PartitionRows> share) {
-        return new Ask(epoch, window, query, share, bulk);
+        return new Ask(epoch, window, query, share, bulk, rank);
     }
 
     /** Another node may have the same partitions. */

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One partition's queries, which are answered in order, beside its loop. However many of them wait, they hold one thread, so queries
@@ -28,8 +29,18 @@ public final class QueryQueue {
 
     /** Returns at once. The future fails with whatever {@link CarriedState#answer} throws. */
     public CompletableFuture<Rows> answer(Query query, Rows request, long window) {
+        return answer(query, request, window, () -> true);
+    }
+
+    /** Like {@link #answer(Query, Rows, long)}, but fails without any work if the answer is no longer wanted when it is due. */
+    public CompletableFuture<Rows> answer(Query query, Rows request, long window, BooleanSupplier stillWanted) {
         CompletableFuture<Query> itsTurn = new CompletableFuture<>();
-        CompletableFuture<Rows> answer = itsTurn.thenApply(due -> state.answer(due, request, window));
+        CompletableFuture<Rows> answer = itsTurn.thenApply(due -> {
+            if (!stillWanted.getAsBoolean()) {
+                throw EngineException.unavailable("Query '" + due.name() + "' has waited too long for its partition");
+            }
+            return state.answer(due, request, window);
+        });
         add(() -> itsTurn.complete(query));
         return answer;
     }

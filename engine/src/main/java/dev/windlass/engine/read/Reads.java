@@ -34,6 +34,7 @@ public final class Reads {
     private final Walks walks;
     private final ExportPace pace;
     private final AnswerSizes sizes;
+    private final AtomicLong opened = new AtomicLong();
 
     public Reads(NodeContext node, LocalCopies copies) {
         this.node = node;
@@ -129,6 +130,7 @@ public final class Reads {
         Optional<CallMemory> caller = CallMemory.current();
         // The node forgets this commit at the next one, and the read would then have to wait for a coordinator.
         Optional<Commit> knownCommit = view.commitOf(window);
+        long rank = Ask.rankOf(node.id(), opened.getAndIncrement());
         return new RoutedWindow(window, node.settings().partitions()) {
             @Override
             public long total(Aggregate total) {
@@ -156,7 +158,8 @@ public final class Reads {
                         window,
                         query.name(),
                         requests,
-                        caller.filter(CallMemory::isExport).isPresent());
+                        caller.filter(CallMemory::isExport).isPresent(),
+                        rank);
                 return caller.map(memory -> askFor(memory, ask))
                         .orElseGet(() -> node.fibers().enter(new Scatter(node, holders, ask, (_, _) -> {})::run));
             }

@@ -178,7 +178,12 @@ public final class Walks {
                     .routing()
                     .partitionOf(row.get(0, 0), node.settings().partitions());
             Ask ask = new Ask(
-                    route.epoch(), route.window(), route.query(), List.of(new PartitionRows(partition, row)), false);
+                    route.epoch(),
+                    route.window(),
+                    route.query(),
+                    List.of(new PartitionRows(partition, row)),
+                    false,
+                    Ask.rankOf(node.id(), route.number()));
             row = new Scatter(node, holders, ask, (_, _) -> {}).run().getFirst();
         }
         return row;

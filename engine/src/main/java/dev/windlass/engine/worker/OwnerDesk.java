@@ -17,9 +17,11 @@ import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Origin;
+import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.read.AnswerSizes;
 import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
+import dev.windlass.engine.read.QueryTurns;
 import dev.windlass.engine.replica.Follow;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayList;
@@ -32,6 +34,12 @@ final class OwnerDesk {
     /** The fiber that answers. */
     private static final int CALL_BYTES = 2 << 10;
 
+    /** Enough to keep the threads busy while a request that has got its turn wakes up. */
+    private static final int PARTITIONS_AT_ONCE_PER_CORE = 4;
+
+    /** The rest of the memory for answers is for requests that have their turn. */
+    private static final double WAITING_SHARE = 0.5;
+
     private final NodeContext node;
     private final ClusterView view;
     private final OwnedPartitions partitions;
@@ -39,6 +47,7 @@ final class OwnerDesk {
     /** Exports and backups take turns, so that few of their pages are in the heap, and other reads find a thread. */
     private final Permits bulkReads;
 
+    private final QueryTurns turns;
     private final AnswerSizes sizes;
 
     private OwnerDesk(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
@@ -47,7 +56,10 @@ final class OwnerDesk {
         this.partitions = partitions;
         this.attemptIsReady = attemptIsReady;
         this.sizes = new AnswerSizes(node);
-        this.bulkReads = new Permits(node.fibers(), node.platform().scheduler().cores());
+        int cores = node.platform().scheduler().cores();
+        this.bulkReads = new Permits(node.fibers(), cores);
+        this.turns = new QueryTurns(node.fibers(), PARTITIONS_AT_ONCE_PER_CORE * cores, (long)
+                (WAITING_SHARE * node.memory().limitBytes(Use.ANSWERS)));
     }
 
     static void open(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
@@ -64,13 +76,7 @@ final class OwnerDesk {
                         follow -> partitions
                                 .restored(follow.partition(), Partition::state)
                                 .addFollower(follow.follower()));
-        node.rpc()
-                .serveThrough(
-                        desk::reserveFor,
-                        Ask.class,
-                        (ask, room) -> ask.bulk()
-                                ? desk.bulkReads.call(() -> desk.answer(ask, room))
-                                : desk.answer(ask, room));
+        node.rpc().serveThrough(desk::reserveFor, Ask.class, desk::answer);
         node.rpc().serve(BackupCalls.ReadPage.class, request -> desk.bulkReads.call(() -> desk.readPage(request)));
         node.rpc().serve(BackupCalls.LoadPage.class, desk::loadPage);
     }
@@ -124,18 +130,37 @@ final class OwnerDesk {
         return new BackupCalls.Wanted(loader.load(origin.window(), request.page()));
     }
 
-    private Ask.Answers answer(Ask ask, Reservation room) {
+    /** A brief query costs less than a turn would. */
+    private Ask.Answers answer(Ask ask, Reservation request) {
+        long arrivedAt = node.fibers().now();
+        Query query = node.catalog().requireQuery(ask.query());
+        if (ask.bulk()) {
+            return bulkReads.call(() -> compute(ask, query, request, arrivedAt, () -> {}));
+        }
+        if (query.handler() instanceof Query.BriefHandler) {
+            return compute(ask, query, request, arrivedAt, () -> {});
+        }
+        // One that waits in line has no use for the oldest reservation's right to pass the limit.
+        request.stepAside();
+        try (QueryTurns.Turn turn = turns.await(ask, request.bytes())) {
+            request.rejoin();
+            return compute(ask, query, request, arrivedAt, turn::noteAnswered);
+        }
+    }
+
+    private Ask.Answers compute(Ask ask, Query query, Reservation room, long arrivedAt, Runnable afterEachPartition) {
         CallMemory memory = new CallMemory(room);
         memory.take(room.bytes());
         sizes.awaitRoom(memory, ask.query(), ask.requests());
-        Query query = node.catalog().requireQuery(ask.query());
+        BooleanSupplier callerWaits = () -> node.fibers().now() - arrivedAt < Router.RESEND_MILLIS;
         List<CompletableFuture<PartitionRows>> answers = new ArrayList<>();
         for (PartitionRows request : ask.requests()) {
             partitions
                     .replicas()
                     .queriesOf(request.partition(), ask.window(), ask.epoch())
-                    .ifPresent(queue -> answers.add(queue.answer(query, request.rows(), ask.window())
+                    .ifPresent(queue -> answers.add(queue.answer(query, request.rows(), ask.window(), callerWaits)
                             .thenApply(rows -> {
+                                afterEachPartition.run();
                                 memory.take(sizes.measure(ask.query(), List.of(request), List.of(rows)));
                                 return new PartitionRows(request.partition(), rows);
                             })));

@@ -82,6 +82,18 @@ class QueryQueueTest {
         assertThatThrownBy(failed::join).hasMessageContaining("Query 'broken' failed");
     }
 
+    @Test
+    void aQueryWhoseCallerHasGoneMeanwhileIsNotComputed() {
+        CompletableFuture<Rows> released = new CompletableFuture<>();
+        QueryQueue queue = queueOf(newState());
+        var _ = queue.answer(new Query("slow", Routing.BY_ADDRESS, (_, _) -> released.join()), request, 0);
+
+        CompletableFuture<Rows> abandoned = queue.answer(ECHO, request, 0, () -> !released.isDone());
+        released.complete(request);
+
+        assertThatThrownBy(abandoned::join).hasMessageContaining("has waited too long");
+    }
+
     private QueryQueue queueOf(CarriedState state) {
         return new QueryQueue(state, scheduler);
     }

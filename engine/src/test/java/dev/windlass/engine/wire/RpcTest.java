@@ -147,7 +147,7 @@ class RpcTest {
                 ends[0].sent.add(new byte[0]);
                 otherRan.complete(null);
             });
-            Ask ask = new Ask(0, 0, "echo", List.of(new PartitionRows(0, rows)), false);
+            Ask ask = new Ask(0, 0, "echo", List.of(new PartitionRows(0, rows)), false, 0);
             return ends[0].rpc.call(1, ask, Fibers.FOREVER, () -> true);
         });
 
