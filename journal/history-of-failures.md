@@ -49,6 +49,19 @@ It showed two things that the simulated tests had not:
 
 Our first way to find a failure's worst lag looked at each window once, as it was published. That missed those between the beginning and the moment of noticing, and in the test of a slow coordinator the worst was among them.
 
+## What a restart in turn still got wrong
+
+Polling the status every 30 ms through `nodes restart`, on five local nodes under load, showed two faults that no test had seen.
+
+- **Every timer of the leaving node stood still.** The handover ran on the JVM's one thread for delayed tasks, which also serves the engine's sleeps and time-outs, the
+  handover's own limit among them. Messages still moved it along, so it usually ended. But a leaving coordinator stopped renewing its lease, and was deposed 1.5 to 5 s later, in five restarts of five.
+  A thread dump showed it. The handover now has a thread of its own.
+- **A sealed ledger counted as an outage of ingest.** A node that starts seals the open ledgers that it holds, and each writer finds out at its next append, which may be many seconds later.
+  Replacing the ledger takes about 40 ms, but meanwhile its node was `recovering` and the cluster not `ready`, so a due window waited for retries again and again. With both faults, one window's lag was 9.8 s.
+  A sealed ledger is now replaced as quietly as a full one. We left other failed appends as they were, since those may have kept a client waiting for seconds.
+
+On 25 machines, a node that was back after 20 s was logged as "up again after 90.1 s", because a failure lasts until the node has checked its copies. The line now says so, and adds how long the node was away.
+
 ## Naming a release
 
 The version alone cannot tell two builds apart, and a commit is not known outside a checkout. A checksum of Windlass's own jars is always there. Nodes send the name in their reports, and nothing depends on it.

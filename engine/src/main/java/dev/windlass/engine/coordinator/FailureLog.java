@@ -32,7 +32,10 @@ final class FailureLog {
     private final Metadata metadata;
     private final long term;
     private final Signal changed;
+
+    /** Has more than are shown and stored only while more nodes have failed at once, so that each is still logged just once. */
     private final List<Failure> failures = new ArrayList<>();
+
     private List<Failure> stored = List.of();
     private boolean recalled;
 
@@ -46,13 +49,15 @@ final class FailureLog {
         this.changed = new Signal(fibers);
     }
 
-    /** Returns the failures, oldest first. */
+    /** Returns the latest failures, oldest first. */
     List<Failure> all() {
-        return recalled ? List.copyOf(failures) : List.of();
+        return recalled ? List.copyOf(latest()) : List.of();
     }
 
     List<Failure> ongoing() {
-        return all().stream().filter(failure -> !failure.isOver()).toList();
+        return failures.stream()
+                .filter(failure -> recalled && !failure.isOver())
+                .toList();
     }
 
     /** Adds a failure, unless it is known. It may be told again and again. */
@@ -65,9 +70,7 @@ final class FailureLog {
         }
         earlier.ifPresent(known -> replace(known, known.endingAt(failure.beganAt())));
         failures.add(failure);
-        if (failures.size() > MAX_FAILURES) {
-            failures.remove(leastWanted());
-        }
+        forgetSurplus();
         if (recalled) {
             logBeginning(failure);
         }
@@ -75,8 +78,10 @@ final class FailureLog {
     }
 
     void replace(Failure known, Failure next) {
-        failures.set(failures.indexOf(known), next);
-        changed.raise();
+        if (!next.equals(known)) {
+            failures.set(failures.indexOf(known), next);
+            changed.raise();
+        }
     }
 
     void end(Failure ongoing, long time, String outcome) {
@@ -86,7 +91,9 @@ final class FailureLog {
     /** {@code outcome} is a sentence without its full stop, and {@code finding} one about the cause that only the end has shown. */
     void end(Failure ongoing, long time, String outcome, String finding) {
         Failure ended = ongoing.explainedBy(finding).endingAt(time);
-        replace(ongoing, ended);
+        failures.set(failures.indexOf(ongoing), ended);
+        forgetSurplus();
+        changed.raise();
         String duration = Failure.inSeconds(Math.max(0, time - ended.beganAt()));
         String rest = (finding + " " + ended.costInWords()).strip();
         LOG.info("{}", (outcome + " after " + duration + ". " + rest).strip());
@@ -94,7 +101,7 @@ final class FailureLog {
 
     /** Waits until all that has been noted is stored, and tells whether it is. */
     boolean awaitStored(long timeoutMillis) {
-        return changed.await(() -> recalled && stored.equals(failures), timeoutMillis);
+        return changed.await(() -> recalled && stored.equals(latest()), timeoutMillis);
     }
 
     /** Reads the earlier coordinators' failures, and stores every change until it is cancelled. */
@@ -109,8 +116,8 @@ final class FailureLog {
         changed.raise();
 
         while (cell.value().term() <= term) {
-            changed.await(() -> !stored.equals(failures));
-            List<Failure> next = List.copyOf(failures);
+            changed.await(() -> !stored.equals(latest()));
+            List<Failure> next = all();
             try {
                 cell.update(_ -> new Stored(term, next));
                 stored = next;
@@ -140,12 +147,22 @@ final class FailureLog {
         return known.incarnation() == next.incarnation() || next.beganAt() < known.beganAt();
     }
 
-    private Failure leastWanted() {
+    private List<Failure> latest() {
+        return failures.subList(Math.max(0, failures.size() - MAX_FAILURES), failures.size());
+    }
+
+    private void forgetSurplus() {
+        if (failures.size() > MAX_FAILURES) {
+            leastWanted().ifPresent(failures::remove);
+        }
+    }
+
+    private Optional<Failure> leastWanted() {
         List<Failure> over = failures.stream().filter(Failure::isOver).toList();
         List<Failure> planned = over.stream()
                 .filter(failure -> failure.cause() == Cause.PLANNED_STOP)
                 .toList();
-        return (planned.size() > KEPT_PLANNED_STOPS ? planned : over.isEmpty() ? failures : over).getFirst();
+        return (planned.size() > KEPT_PLANNED_STOPS ? planned : over).stream().findFirst();
     }
 
     private static void logBeginning(Failure failure) {
@@ -160,7 +177,7 @@ final class FailureLog {
     private static String nextStep(Cause cause) {
         return switch (cause) {
             case CRASH -> "Look at the end of its log and at its machine's, and see that it starts again.";
-            case SILENCE -> "Check its machine and its network, and whether its process is paused.";
+            case SILENCE -> "Check its machine and its network, and that its process runs and is not paused.";
             case SLOW -> "It gets no work and sends its clients elsewhere until it is fast again. Check its machine.";
             case FULL_DISK -> "Free some room on it, or enlarge it.";
             case BROKEN_LINK -> "Check the network and the firewalls between the nodes.";

@@ -37,7 +37,8 @@ final class FailureWatch {
     private final Supplier<Diagnosis> diagnosis;
     private final FailureLog log;
     private final long predecessorAliveAt;
-    private final Map<Plan.Member, Long> heardAt = new HashMap<>();
+    private final Map<Integer, Long> heardAt = new HashMap<>();
+    private final Map<Integer, Long> lastDownAt = new HashMap<>();
     private final Timeout withoutShortage;
 
     /** {@code claimed} is the control record with which the term has begun. */
@@ -131,7 +132,7 @@ final class FailureWatch {
         Plan plan = now.control().plan();
         NodeHealth health = roster.health(member.node());
         if (roster.isLive(member)) {
-            heardAt.put(member, roster.heardAt(member.node()));
+            heardAt.put(member.node(), roster.heardAt(member.node()));
             if (health.state() == Health.UNFIT) {
                 Report report = roster.live(member.node()).orElseThrow();
                 health.overdue().stream()
@@ -176,12 +177,28 @@ final class FailureWatch {
             }
         } else if (!roster.lineup().contains(failure.node())) {
             log.end(failure, time(), "Node " + failure.node() + " has been retired");
+        } else if (roster.isDown(failure.node())) {
+            lastDownAt.put(failure.node(), time());
         } else if (isBack(failure, failure.node(), now)) {
-            String finding = failure.cause() == Cause.SILENCE
-                    ? explainSilence(failure, roster.live(failure.node()).orElseThrow())
-                    : "";
-            log.end(failure, time(), "Node " + failure.node() + " is up again", finding);
+            String outcome = "Node " + failure.node() + " is up again, with its copies in place,";
+            log.end(failure, time(), outcome, explain(failure, failure.node()).strip());
         }
+    }
+
+    private String explain(Failure failure, int other) {
+        return switch (failure.cause()) {
+            case CRASH -> timeAway(failure, other);
+            case SILENCE ->
+                timeAway(failure, other) + " "
+                        + explainSilence(failure, roster.live(other).orElseThrow());
+            default -> "";
+        };
+    }
+
+    /** The check of its copies can take far longer. Only the coordinator that saw the node return can tell the two apart. */
+    private String timeAway(Failure failure, int other) {
+        long millis = lastDownAt.getOrDefault(other, failure.beganAt()) - failure.beganAt();
+        return millis > 0 ? "It was away for " + Failure.inSeconds(millis) + "." : "";
     }
 
     /** All silences look alike from outside, but the node can tell afterwards which kind it was. */
@@ -226,7 +243,7 @@ final class FailureWatch {
     }
 
     private long lastHeard(Plan.Member member) {
-        return Optional.ofNullable(heardAt.get(member))
+        return Optional.ofNullable(heardAt.get(member.node()))
                 .map(moment -> time() - (node.fibers().now() - moment))
                 .orElse(predecessorAliveAt);
     }

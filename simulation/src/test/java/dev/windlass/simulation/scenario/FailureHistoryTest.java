@@ -214,6 +214,41 @@ class FailureHistoryTest {
     }
 
     @Test
+    void theEndSaysForHowLongANodeWasAway() {
+        s.run(() -> {
+            int victim = worker();
+            s.crash(s.cluster.process(victim), OUT_MILLIS);
+            s.world.sleep(OUT_MILLIS);
+            settle();
+
+            assertThat(failures().getFirst().detail()).containsPattern("It was away for 12\\.\\d s");
+            assertThat(logLines("is up again, with its copies in place, after"))
+                    .singleElement()
+                    .asString()
+                    .contains("It was away for 12.");
+        });
+    }
+
+    @Test
+    void moreFailuresAtOnceThanAreKeptAreEachLoggedOnce() {
+        s.nodes = 65;
+        s.partitions = 10;
+        s.clock = ClockMode.MANUAL;
+        s.run(() -> {
+            List<Integer> victims = s.cluster.nodes().subList(5, 60);
+            victims.forEach(s.cluster::crash);
+            s.world.sleep(3_000);
+            assertThat(failures()).hasSize(50);
+            victims.forEach(s.cluster::start);
+            settle();
+
+            assertThat(failures()).hasSize(50);
+            assertThat(logLines("has crashed")).hasSameSizeAs(victims);
+            assertThat(logLines("is up again")).hasSameSizeAs(victims);
+        });
+    }
+
+    @Test
     void windowsFromBeforeANewClusterHaveNoLag() {
         s.run(() -> {
             s.world.sleep(5_000);
