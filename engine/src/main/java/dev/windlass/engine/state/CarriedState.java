@@ -417,7 +417,8 @@ public final class CarriedState implements AutoCloseable {
             throw EngineException.unavailable("Partition " + partition + " has moved to another node");
         }
         if (damage.isDone()) {
-            throw EngineException.unavailable("The local copy of partition " + partition + " is damaged");
+            throw EngineException.unavailable(
+                    damage.join() + ", so the local copy of partition " + partition + " is damaged");
         }
     }
 
