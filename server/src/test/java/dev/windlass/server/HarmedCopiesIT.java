@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Whatever happens to the files under {@code copies/}, every kept window stays exact. */
 class HarmedCopiesIT {
     private static final int NODES = 3;
-    private static final int ACCOUNTS = 150_000;
+    private static final int ACCOUNTS = 400_000;
     private static final int LINKS_PER_WINDOW = 25_000;
     private static final long WINDOW_MILLIS = 60_000;
 
@@ -46,7 +46,8 @@ class HarmedCopiesIT {
         RunningCluster stopped;
         try (RunningCluster cluster =
                 RunningCluster.create(directory, NODES, "--clock", "manual", "--partitions", "3")) {
-            for (int window = 0; window < 4; window++) {
+            // A partition gets its first image once its journal has passed 1 MiB, and these windows write it about two.
+            for (int window = 0; window < 6; window++) {
                 publishWindow(cluster);
             }
             RunningCluster.await("images and spilled pages", () -> has(directory, "image") && has(directory, "part-"));
