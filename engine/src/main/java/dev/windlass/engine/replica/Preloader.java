@@ -1,5 +1,6 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
@@ -63,11 +64,16 @@ final class Preloader {
                 .sum();
         if (bytes <= node.platform().pages().capacityBytes() * MemoryForecast.LIMIT_SHARE) {
             chosen.addAll(likely.keySet());
-            likely.values()
-                    .forEach(replica -> scope.spawn(() -> replica.use(() -> loading.hold(() -> {
-                        replica.load();
-                        replica.buildIndexes();
-                    }))));
+            likely.values().forEach(replica -> scope.spawn(() -> replica.use(() -> loading.hold(() -> load(replica)))));
+        }
+    }
+
+    private static void load(Replica replica) {
+        try {
+            replica.load();
+            replica.buildIndexes();
+        } catch (EngineException _) {
+            // Whoever needs the copy loads it again, and reports what is wrong.
         }
     }
 }

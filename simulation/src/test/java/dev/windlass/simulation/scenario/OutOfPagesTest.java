@@ -44,6 +44,24 @@ class OutOfPagesTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aNodeStartsAlthoughItCannotLoadItsImages(long seed) {
+        Scenario s = new Scenario(seed);
+        s.tuning = s.tuning.withSegmentBytes(16 << 10);
+        withWaitingInput(s, () -> {
+            s.clients.publish(LAST_WINDOW);
+            s.world.sleep(20_000);
+            s.cluster.nodes().forEach(s.cluster::crash);
+            s.cluster.site().setOutOfPages(1, true);
+            s.cluster.nodes().forEach(s.cluster::start);
+            s.world.sleep(5_000);
+
+            s.cluster.site().setOutOfPages(1, false);
+            s.clients.awaitHealth();
+        });
+    }
+
     private static void withWaitingInput(Scenario s, Runnable script) {
         s.workload = new Sums(40_000, 1, 1, false);
         s.run(() -> {
