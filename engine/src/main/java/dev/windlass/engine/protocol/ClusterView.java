@@ -47,7 +47,7 @@ public final class ClusterView {
     private long term;
     private long sequence;
     private Directive.Starvation starvation = Directive.Starvation.NONE;
-    private long contactUntil = Long.MIN_VALUE;
+    private volatile long contactUntil = Long.MIN_VALUE;
     private long contactSince;
     private long clusterTimeOffset;
     private long heardAt;

@@ -25,6 +25,12 @@ public final class LatestWindow {
     /** Holds each voter to that many questions, however many nodes there are and however much they read. */
     private static final int CLUSTER_ROUNDS_PER_MILLI = 20;
 
+    /**
+     * The same while voters answer late or there is no coordinator: 500 questions a second. Readers who are refused come back at
+     * once, and would otherwise keep the voters too busy to end the outage.
+     */
+    private static final int TROUBLED_MILLIS_PER_NODE = 2;
+
     /** A round costs as much as several lookups. So after one that served many, the next waits a moment for more to gather. */
     private static final int READS_PER_MILLI_OF_PAUSE = 2;
 
@@ -207,10 +213,21 @@ public final class LatestWindow {
             }
             outcome = new Outcome(brought, sameVoters, round.foundLater);
             shown = sameVoters ? shown.with(brought) : shown;
-            running = null;
+            end(round);
         }
         round.outcome.complete(outcome);
         startRoundIfDue();
+    }
+
+    private synchronized void end(Round round) {
+        running = null;
+        if (node.fibers().now() - round.startedAt >= Rpc.LATE_MILLIS || !view.isInContact()) {
+            nextRoundAt = Math.max(nextRoundAt, round.askedAt + troubledGapMillis());
+        }
+    }
+
+    private long troubledGapMillis() {
+        return (long) node.lineup().count() * TROUBLED_MILLIS_PER_NODE;
     }
 
     private void askAgain() {
@@ -222,7 +239,7 @@ public final class LatestWindow {
         long waited = now - round.startedAt;
         if (waited >= Math.min(Router.RESEND_MILLIS, node.router().patienceMillis())) {
             giveUp(round);
-        } else if (now - round.askedAt >= Math.max(Rpc.LATE_MILLIS, waited / 4)) {
+        } else if (now - round.askedAt >= Math.max(Math.max(Rpc.LATE_MILLIS, waited / 4), troubledGapMillis())) {
             round.askedAt = now;
             ask(round.question);
         }
@@ -235,7 +252,7 @@ public final class LatestWindow {
             if (!round.equals(running)) {
                 return;
             }
-            running = null;
+            end(round);
             queued = next;
             next = null;
         }

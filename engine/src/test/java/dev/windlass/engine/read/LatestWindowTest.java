@@ -10,6 +10,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.platform.ThreadScheduler;
 import dev.windlass.engine.protocol.NodeContext;
@@ -18,29 +19,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LatestWindowTest {
+    private final SilentNetwork network = new SilentNetwork();
+
     /** The only voter has not read the control record, and so answers no question. */
     @Test
     void whoeverWaitsForTheStartOfARoundGoesOnWhenThatIsGivenUp() {
-        Platform platform = new Platform(
-                new UUID(0, 0),
-                "tested",
-                new ThreadScheduler(1),
-                null,
-                null,
-                null,
-                null,
-                null,
-                MemoryAccount.unlimited(),
-                null,
-                () -> Lineup.of(1));
-        EngineSettings settings = EngineSettings.of(1, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
-        JobPlan job = new JobPlan(Schema.of(Long.class), List.of(), List.of());
-        LatestWindow latest = new LatestWindow(NodeContext.create(0, settings, Tuning.defaults(), job, platform));
+        LatestWindow latest = onNode(0, 1);
 
         CompletableFuture<Publication> queued;
         CompletableFuture<Void> start;
@@ -54,5 +45,60 @@ class LatestWindowTest {
 
         assertThatThrownBy(queued::join).hasMessageContaining("Too few voters");
         assertThat(start).succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void readersWhoKeepTryingInAnOutageCostEachVoterAtMost500QuestionsASecond() {
+        int nodes = 200;
+        LatestWindow latest = onNode(nodes - 1, nodes);
+
+        long startNanos = System.nanoTime();
+        for (int attempt = 0; attempt < 4; attempt++) {
+            assertThatThrownBy(latest.find()::join).hasMessageContaining("Too few voters");
+        }
+        long millis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+
+        long shareOfOneNode = 1 + millis * 500 / 1_000 / nodes;
+        assertThat(network.framesToFirstVoter.get()).isPositive().isLessThanOrEqualTo(shareOfOneNode);
+    }
+
+    private LatestWindow onNode(int node, int nodes) {
+        Platform platform = new Platform(
+                new UUID(0, 0),
+                "tested",
+                new ThreadScheduler(1),
+                network,
+                null,
+                null,
+                null,
+                null,
+                MemoryAccount.unlimited(),
+                null,
+                () -> Lineup.of(nodes));
+        EngineSettings settings = EngineSettings.of(nodes, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
+        JobPlan job = new JobPlan(Schema.of(Long.class), List.of(), List.of());
+        return new LatestWindow(NodeContext.create(node, settings, Tuning.defaults(), job, platform));
+    }
+
+    private static final class SilentNetwork implements Network {
+        final AtomicLong framesToFirstVoter = new AtomicLong();
+
+        @Override
+        public void send(int node, Lane lane, byte[] frame) {
+            if (node == 0) {
+                framesToFirstVoter.incrementAndGet();
+            }
+        }
+
+        @Override
+        public void listen(Receiver receiver) {}
+
+        @Override
+        public void watchCrashes(IntConsumer watcher) {}
+
+        @Override
+        public CompletableFuture<PortState> tryClientPort(int node) {
+            return CompletableFuture.completedFuture(PortState.SILENT);
+        }
     }
 }
