@@ -9,14 +9,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.StringReader;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
-import java.util.concurrent.CompletableFuture;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
@@ -34,7 +31,6 @@ final class Broker implements AutoCloseable {
     private final Uuid clusterId;
     private final int controllerPort;
     private @Nullable KafkaRaftServer server;
-    private CompletableFuture<?> shutdown = CompletableFuture.completedFuture(true);
 
     Broker() throws IOException {
         id = 1;
@@ -83,9 +79,8 @@ final class Broker implements AutoCloseable {
     }
 
     /** Restarts the broker without the end of a topic's first partition, as after a power cut. A batch must start there. */
-    void truncate(String topic, long offset) throws IOException, InterruptedException {
+    void truncate(String topic, long offset) throws IOException {
         stop();
-        shutdown.join();
         Path logs = folder.resolve("logs");
         try (FileChannel segment = FileChannel.open(logs.resolve(topic + "-0/00000000000000000000.log"), READ, WRITE)) {
             // A batch starts with its first offset and the length of its rest.
@@ -102,29 +97,16 @@ final class Broker implements AutoCloseable {
         start();
     }
 
-    /** Returns once the broker answers no more. The rest of its shutdown takes seconds, and goes on meanwhile. */
-    void stop() throws InterruptedException {
-        KafkaRaftServer running = server;
-        if (running != null) {
+    /** Waits for the whole shutdown, since a follower goes on copying records for a moment after it has stopped listening. */
+    void stop() {
+        if (server != null) {
+            server.shutdown();
             server = null;
-            shutdown = CompletableFuture.runAsync(running::shutdown, Thread.ofPlatform()::start);
-            while (!shutdown.isDone() && isListening()) {
-                Thread.sleep(10);
-            }
-        }
-    }
-
-    private boolean isListening() {
-        try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
-            return true;
-        } catch (IOException _) {
-            return false;
         }
     }
 
     void start() {
         if (server == null) {
-            shutdown.join();
             server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
             server.startup();
         }
@@ -140,10 +122,7 @@ final class Broker implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        if (server != null) {
-            server.shutdown();
-        }
-        shutdown.join();
+        stop();
         Utils.delete(folder.toFile());
     }
 }
