@@ -143,3 +143,17 @@ On the 25 machines the leader also gave way once, 5 s after the first plan, whil
 
 A rest that all voters share would end that. We did not build it, because a leader that really becomes slow soon after another has crashed would then stay for up to a minute. The
 successor would have to learn that its predecessor gave way, and did not fail.
+
+## At full size
+
+| Machines | Accounts | Before the start | Publish lag |
+|---|---|---|---|
+| 25 of two cores | 2.05 billion | three single faults | 34.6 s |
+| the same | 2.10 billion | a lost disk, three minutes earlier | 32.1 s |
+| the same | 2.34 billion | 74 faults, the last one four minutes earlier | 54.6 s |
+| 200 of one core | 2.09 billion | another start, four minutes earlier | 130 s |
+
+On 25 machines no node was dropped while it restored, so the cascade is gone. In the slowest run the first plan came after 11 s, and the cluster then waited
+for one node, on which an image of 131 MiB took 7 to 11 s to load. In a failover, other nodes loaded such an image in under a second.
+On 200 machines [the voters are the limit](reads-without-a-leader.md#readers-who-kept-200-nodes-down), and that is worse than the 96 s of `86c105e`. Loading the accounts was slower
+too, 572 s against 338 s, and we cannot say how much of either is the machines.

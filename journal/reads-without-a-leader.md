@@ -50,3 +50,25 @@ and started again about 4 s later. The two builds took turns, and every answer w
 Kills meet the target. The coordinator's return misses it in all three runs, and we have not found why. The worst lookup came in a different window each time, and one
 run had 448 ms without any fault, so the machine may be part of it. A likely cause is that the returned node is asked as soon as it has a partition. It answers pings
 while its code is not yet compiled, so readers take it for busy and wait. Nothing here was run at full size.
+
+## Readers who kept 200 nodes down
+
+The first start of all nodes on 200 one-core machines, under 300 lookups a second, had published nothing after 210 s. It had had seven coordinators by then.
+All five voters were out of CPU, also those that neither coordinated nor led the metadata. One of them had received 327,000 segments on the engine's port
+in three minutes. We paused the client, and the cluster was ready 11 s later.
+
+We had bounded a voter at 20,000 questions a second, a figure from loopback. These machines manage about a tenth of that. Refused readers come back at
+once, so every node always had a round open, and it asked again every 40 ms when answers were late. That is up to 5,000 questions a second, and they
+are sent just because the voters are behind. Our first guess, that the rule for slow nodes was deposing coordinators, fitted the log, but did not explain the load on voters without a role.
+
+| Option | Verdict |
+|---|---|
+| A lower bound at all times | It would add its pause to every busy node's lookups. |
+| Rest in proportion to the last round's time | By our reckoning it settles with a short queue, but with the voters still saturated. |
+| 500 questions a second, only after a late round or without a coordinator | Built. |
+
+With it, the same start under the same rates published after 130 s, in one run. Without any load it took 83 s, so the voters are still the limit, and
+the coordinator still changed. The pause of the client also stopped ingest, so we have not shown that readers were the only cause.
+
+The price is that one late round delays a node's next lookup by up to 2 ms for each node of the cluster. A reader pointed out that the pause counts from
+the last repeat of a question, so voters that are steadily 60 ms away get a round every 100 ms at 25 nodes. Neither is measured.
