@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class AutomaticHold implements AutoCloseable {
         final Call call;
         long @Nullable [] sortedTimes;
 
+        /** What the hold keeps open for it. The cluster cannot tell that from the batch if it rejects the oldest links. */
+        volatile @Nullable Long heldTime;
+
         Sending(Call call) {
             this.call = call;
         }
@@ -35,6 +40,10 @@ final class AutomaticHold implements AutoCloseable {
                 sortedTimes = BatchTimes.of(call).sorted().toArray();
             }
             return sortedTimes;
+        }
+
+        OptionalLong firstTimeFrom(long time) {
+            return Arrays.stream(sortedTimes()).filter(own -> own >= time).findFirst();
         }
     }
 
@@ -55,11 +64,12 @@ final class AutomaticHold implements AutoCloseable {
         this.options = options;
     }
 
-    Verdict during(Call call, Supplier<Verdict> send) {
+    /** {@code send} gets the call for each of its attempts. */
+    Verdict during(Call call, Function<Supplier<Call>, Verdict> send) {
         Sending sending = new Sending(call);
         begin(sending);
         try {
-            return send.get();
+            return send.apply(() -> call.withHeldTime(sending.heldTime));
         } finally {
             end(sending);
         }
@@ -128,13 +138,13 @@ final class AutomaticHold implements AutoCloseable {
         List<Sending> recent = takeRecent();
         long openFrom = cluster.startOf(firstOpen);
         long oldest = recent.stream()
-                .flatMapToLong(sending -> Arrays.stream(sending.sortedTimes()))
-                .filter(time -> time >= openFrom)
+                .flatMapToLong(sending -> sending.firstTimeFrom(openFrom).stream())
                 .reduce(Long.MAX_VALUE, Math::min);
         if (cluster.isOnManualClock() || oldest == Long.MAX_VALUE || !(delayed || isCatchingUp(recent))) {
             release();
             return;
         }
+        recent.forEach(sending -> sending.firstTimeFrom(openFrom).ifPresent(time -> sending.heldTime = time));
         Hold kept = hold == null ? new Hold(client, "sender-" + UUID.randomUUID(), TTL) : hold;
         hold = kept;
         kept.keepFrom(cluster.startOf(cluster.windowOf(oldest)));

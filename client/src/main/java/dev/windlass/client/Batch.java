@@ -34,12 +34,19 @@ public final class Batch {
     private final byte[] body;
     private final @Nullable Long untilTime;
     private final boolean countsDenied;
+    private final @Nullable Long heldTime;
 
     private Batch(String key, String contentType, byte[] body, @Nullable Long untilTime) {
-        this(key, contentType, body, untilTime, false);
+        this(key, contentType, body, untilTime, false, null);
     }
 
-    private Batch(String key, String contentType, byte[] body, @Nullable Long untilTime, boolean countsDenied) {
+    private Batch(
+            String key,
+            String contentType,
+            byte[] body,
+            @Nullable Long untilTime,
+            boolean countsDenied,
+            @Nullable Long heldTime) {
         if (!key.matches("[!-~]{1,128}")) {
             throw new IllegalArgumentException("A key is 1 to 128 printable ASCII characters, with no space");
         }
@@ -48,6 +55,7 @@ public final class Batch {
         this.body = body;
         this.untilTime = untilTime;
         this.countsDenied = countsDenied;
+        this.heldTime = heldTime;
     }
 
     /** Encodes links. Equal lists give equal bytes, so a batch can be built again after a crash. */
@@ -131,12 +139,20 @@ public final class Batch {
      * manual clock, and lets a backfill send many sparse windows at once.
      */
     public Batch acceptedUntil(long time) {
-        return new Batch(key, contentType, body, time, countsDenied);
+        return new Batch(key, contentType, body, time, countsDenied, heldTime);
     }
 
     /** Returns the same batch, whose verdict also tells which entries of the deny-list have denied how many of its links. */
     public Batch countingDenied() {
-        return new Batch(key, contentType, body, untilTime, true);
+        return new Batch(key, contentType, body, untilTime, true, heldTime);
+    }
+
+    /**
+     * Returns the same batch, from a sender that keeps the window of {@code time} open until it has the verdict, by a hold or by
+     * the watermark. The cluster could otherwise keep the batch waiting for room that only the close of that window frees.
+     */
+    public Batch holding(long time) {
+        return new Batch(key, contentType, body, untilTime, countsDenied, time);
     }
 
     public String key() {
@@ -151,6 +167,7 @@ public final class Batch {
                         body,
                         Duration.ZERO)
                 .with("until", untilTime)
-                .with("denied", countsDenied ? "counts" : null);
+                .with("denied", countsDenied ? "counts" : null)
+                .withHeldTime(heldTime);
     }
 }

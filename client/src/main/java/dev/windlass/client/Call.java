@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,16 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         }
         String parameter = (target.contains("?") ? "&" : "?") + name + "=" + escape(value.toString());
         return new Call(method, target + parameter, headers, body, hold);
+    }
+
+    /** Returns a batch's call as in {@link Batch#holding}, or as it is if the time is null. */
+    Call withHeldTime(@Nullable Long time) {
+        if (time == null) {
+            return this;
+        }
+        Map<String, String> more = new HashMap<>(headers);
+        more.merge("Windlass-Holding", time.toString(), (given, _) -> given);
+        return new Call(method, target, more, body, hold);
     }
 
     /** Returns the call with the time that a healthy node may need for it. */

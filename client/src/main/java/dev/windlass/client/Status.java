@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param futureWindows how many windows after the current one take links
  * @param jobFailure where and why the job's own code has failed on the next window; null if it has not, or is cancelled
  * @param failures the latest ones, newest first
+ * @param clusterTime the time by which the wall clock closes windows; null if the node cannot be sure
  */
 public record Status(
         boolean ready,
@@ -29,7 +30,8 @@ public record Status(
         List<Node> nodes,
         List<Budget> budgets,
         @Nullable String jobFailure,
-        List<Failure> failures) {
+        List<Failure> failures,
+        @Nullable Long clusterTime) {
 
     public Status {
         budgets = Objects.requireNonNullElse(budgets, List.of());

@@ -13,6 +13,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -50,30 +51,39 @@ final class Transport implements AutoCloseable {
 
     /** Returns the reply as a record. One that is cut short is asked for again. */
     <T> T json(Call call, Class<T> type) {
-        byte[] reply = bytes(call);
+        return json(() -> call, type);
+    }
+
+    /** Like {@link #json(Call, Class)}, for a call whose headers may change from one attempt to the next. */
+    <T> T json(Supplier<Call> attempts, Class<T> type) {
+        byte[] reply = exchange(attempts, Transport::readAll);
         try {
             return Json.MAPPER.readValue(reply.length == 0 ? new byte[] {'{', '}'} : reply, type);
         } catch (JacksonException e) {
             throw new WindlassException(
-                    WindlassException.NO_ANSWER, "The reply to " + call.target() + " is not from a Windlass node", e);
+                    WindlassException.NO_ANSWER,
+                    "The reply to " + attempts.get().target() + " is not from a Windlass node",
+                    e);
         }
     }
 
     /** Returns the whole reply. One that is cut short is asked for again. */
     byte[] bytes(Call call) {
-        return exchange(call, body -> {
-            try (body) {
-                return body.readAllBytes();
-            }
-        });
+        return exchange(() -> call, Transport::readAll);
+    }
+
+    private static byte[] readAll(InputStream body) throws IOException {
+        try (body) {
+            return body.readAllBytes();
+        }
     }
 
     /** Returns the reply's body as it arrives. Nothing is asked again once it has begun. */
     InputStream stream(Call call) {
-        return exchange(call, body -> body);
+        return exchange(() -> call, body -> body);
     }
 
-    private <T> T exchange(Call call, BodyReader<T> reader) {
+    private <T> T exchange(Supplier<Call> attempts, BodyReader<T> reader) {
         long start = System.nanoTime();
         int timeouts = 0;
         long backoffMillis = FIRST_BACKOFF_MILLIS;
@@ -85,6 +95,7 @@ final class Transport implements AutoCloseable {
             pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
             backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
             Nodes.Node node = choice.node();
+            Call call = attempts.get();
             int doublings = call.isUrgent() ? 0 : Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS);
             String failure;
             try {

@@ -72,7 +72,7 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     private Verdict send(Call batch) {
-        return automaticHold.during(batch, () -> transport.json(batch, Verdict.class));
+        return automaticHold.during(batch, attempts -> transport.json(attempts, Verdict.class));
     }
 
     /**
@@ -108,14 +108,14 @@ public final class WindlassClient implements AutoCloseable {
      * Keeps the wall clock from closing the window of a time, and any later one, for a sender that is behind. Call it
      * again to move the hold on or to renew it. It never moves back.
      *
-     * @param name 1 to 128 ASCII letters, digits, - and _
+     * @param name 1 to 128 ASCII letters, digits, - and _. A point and up to 64 more name a part, which moves by itself.
      * @param ttl when the hold expires, from 5 seconds to an hour
      */
     public void hold(String name, long time, Duration ttl) {
         transport.json(Call.post(holdPath(name)).with("time", time).with("ttl", ttl.toMillis() + "ms"), Object.class);
     }
 
-    /** Ends a hold, if there is one of that name. */
+    /** Ends a hold, if there is one of that name, and all its parts. */
     public void releaseHold(String name) {
         transport.json(Call.delete(holdPath(name)), Object.class);
     }

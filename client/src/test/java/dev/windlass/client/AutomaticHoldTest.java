@@ -26,6 +26,7 @@ class AutomaticHoldTest {
 
     private final BlockingQueue<String> holdCalls = new LinkedBlockingQueue<>();
     private volatile boolean full = true;
+    private volatile boolean hasRoomForHeldWindow;
 
     @AutoClose
     private FakeNode node;
@@ -45,7 +46,9 @@ class AutomaticHoldTest {
                 })
                 .serve("/v1/links", exchange -> {
                     exchange.getRequestBody().readAllBytes();
-                    FakeNode.answer(exchange, full ? 429 : 200, "{\"accepted\": 2, \"rejected\": []}");
+                    boolean holds = "8200".equals(exchange.getRequestHeaders().getFirst("Windlass-Holding"));
+                    boolean fits = !full || (holds && hasRoomForHeldWindow);
+                    FakeNode.answer(exchange, fits ? 200 : 429, "{\"accepted\": 2, \"rejected\": []}");
                 });
         client = new WindlassClient(List.of(node.url()), QUICK);
     }
@@ -68,6 +71,13 @@ class AutomaticHoldTest {
 
         assertThat(verdict.join().accepted()).isEqualTo(2);
         assertThat(nextCallAfterThoseAt(8_000)).startsWith("DELETE");
+    }
+
+    @Test
+    void aBatchSaysWhatIsHeldForItSinceItsOldestLinksMayBeRejected() {
+        hasRoomForHeldWindow = true;
+
+        assertThat(client.send(Batch.of("k", LINKS)).accepted()).isEqualTo(2);
     }
 
     @Test

@@ -28,6 +28,11 @@ public interface Engine {
     /** Like {@link #notePushBack}, for a batch without a key or from an unknown sender. Windows wait only briefly for those. */
     default void noteTurnedAway() {}
 
+    /** Returns the time by which the wall clock closes windows, unless this node has no contact with a coordinator. */
+    default OptionalLong clusterTime() {
+        return OptionalLong.empty();
+    }
+
     /** Closes every window that ends at or before {@code time}. Needs the manual clock. */
     void advanceWatermark(long time);
 
@@ -41,7 +46,7 @@ public interface Engine {
      */
     void hold(String name, long time, Duration ttl);
 
-    /** Ends a hold, if there is one of that name. */
+    /** Ends a hold, if there is one of that name, and those whose names go on from it with a point. */
     void releaseHold(String name);
 
     /**

@@ -100,6 +100,12 @@ public final class Node implements Engine {
     }
 
     @Override
+    public OptionalLong clusterTime() {
+        return fibers.enter(() ->
+                context.view().isInContact() ? OptionalLong.of(context.view().clusterTime()) : OptionalLong.empty());
+    }
+
+    @Override
     public void advanceWatermark(long time) {
         fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.AdvanceWatermark(time)));
     }

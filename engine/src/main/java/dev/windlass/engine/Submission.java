@@ -1,6 +1,7 @@
 package dev.windlass.engine;
 
 import dev.windlass.api.Rows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request's worth of input.
@@ -11,13 +12,21 @@ import dev.windlass.api.Rows;
  * @param note kept with the verdict, for whatever the caller decided about the request and could not decide again
  * @param untilTime on the manual clock, records before this time are not too far in the future, however far they are
  * @param reading a positive hash of how the request became these records, by rules that a later release or job may change
+ * @param heldTime the sender keeps the window of this time open until it has the verdict, whatever windows the records are for
  */
-public record Submission(String key, long fingerprint, Rows records, byte[] note, long untilTime, int reading) {
+public record Submission(
+        String key,
+        long fingerprint,
+        Rows records,
+        byte[] note,
+        long untilTime,
+        int reading,
+        @Nullable Long heldTime) {
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
 
     /** Creates a submission with the usual limit on future records. */
     public Submission(String key, long fingerprint, Rows records, byte[] note) {
-        this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING);
+        this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING, null);
     }
 }

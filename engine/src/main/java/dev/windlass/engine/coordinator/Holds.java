@@ -46,12 +46,15 @@ record Holds(List<Hold> all) {
         long firstOpen = Math.max(
                 wanted.firstOpen(), find(wanted.name()).map(Hold::firstOpen).orElse(Long.MIN_VALUE));
         Hold renewed = new Hold(wanted.name(), firstOpen, wanted.leftMillis());
-        return new Holds(Stream.concat(without(wanted.name()).all.stream(), Stream.of(renewed))
-                .toList());
+        Stream<Hold> others = all.stream().filter(hold -> !hold.name().equals(wanted.name()));
+        return new Holds(Stream.concat(others, Stream.of(renewed)).toList());
     }
 
+    /** Ends a hold, and those that are named as its parts: with a point and more after its name. */
     Holds without(String name) {
-        return new Holds(all.stream().filter(hold -> !hold.name().equals(name)).toList());
+        return new Holds(all.stream()
+                .filter(hold -> !hold.name().equals(name) && !hold.name().startsWith(name + "."))
+                .toList());
     }
 
     Holds olderBy(long millis) {

@@ -1,6 +1,7 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Submission;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.Batch;
@@ -14,6 +15,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>A window waits for the batches that were turned away, and room comes free only when a window closes or a pass takes
  * from the next one. So room goes to the earliest windows first, or later ones would take it and wait for ever behind those that they keep out.
+ * A batch ranks by the first window that waits for it: that of its first record, or an earlier one that its sender keeps open.
  */
 public final class Admission {
     /** Prepared loops and messages take some multiples of the input itself. */
@@ -83,14 +85,35 @@ public final class Admission {
     }
 
     /** Lets in a new submission, whose accepted input is given in the order of its windows, or throws. */
-    void admit(String key, List<Part> parts) {
-        long window = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
+    void admit(Submission submission, List<Part> parts) {
+        String key = submission.key();
+        long window = parts.isEmpty() ? Refusals.NONE : firstWaitingWindow(submission, parts);
         long bytes = Backlog.bytesOf(parts);
         credit.require(key, window, bytes, backlogBytes());
         requireRoomForKey(key, window, parts);
         requireRoomForInput(key, window, parts);
         keyRoom.rate().take();
         credit.spend(bytes);
+    }
+
+    /** Returns the last window whose input may take more of the heap. That of later ones has to wait in scratch space. */
+    long lastWindowInHeap() {
+        return sum(log -> log.backlog().heapBytes()) <= (NEXT_WINDOW_ROOMS + 1) * roomBytes()
+                ? Long.MAX_VALUE
+                : node.view().progress().firstOpen();
+    }
+
+    private long firstWaitingWindow(Submission submission, List<Part> parts) {
+        long own = parts.getFirst().firstWindow();
+        Long heldTime = submission.heldTime();
+        if (heldTime == null) {
+            return own;
+        }
+        return Math.min(
+                own,
+                Math.max(
+                        node.settings().windowOf(heldTime),
+                        node.view().progress().firstOpen()));
     }
 
     private void requireRoomForKey(String key, long window, List<Part> parts) {
@@ -127,6 +150,7 @@ public final class Admission {
         // it.
         if (next
                 && (passesLeft
+                        || parts.getFirst().firstWindow() > firstOpen
                         || (taken <= (NEXT_WINDOW_ROOMS + 1) * room
                                 && sum(log -> log.backlog().bytes(firstOpen)) <= NEXT_WINDOW_ROOMS * room))) {
             return;

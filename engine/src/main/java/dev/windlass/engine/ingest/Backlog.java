@@ -26,7 +26,7 @@ import java.util.function.Predicate;
  * Later ones may still be in bundles.
  *
  * <p>It counts all of a window's records, but may have <em>released</em> the first ones, which are then only in the journal.
- * Input that a restore finds, and that does not fit into the heap, waits in scratch space.
+ * Input that had to be taken although it does not fit into the heap waits in scratch space.
  */
 public final class Backlog {
     /** About what a part takes in the heap, besides its rows. */
@@ -73,12 +73,21 @@ public final class Backlog {
         input.countedBefore = position;
     }
 
-    void add(List<Part> parts, long position) {
-        add(parts, position, Long.MAX_VALUE);
+    /** Adds parts, and puts those on the shelf that are for later windows than the given one. */
+    void addLogged(List<Part> parts, long position, long lastWindowInHeap) {
+        for (Part part : parts) {
+            if (isWanted(part, position)) {
+                List<HeldPart> held = part.firstWindow() <= lastWindowInHeap
+                        ? HeldPart.compactly(position, part, memory)
+                        : List.of(onShelfIfPossible(position, part));
+                held.forEach(this::enter);
+            }
+        }
+        unbundleFirstWindows();
     }
 
     /** Adds parts, and puts those on the shelf that find {@code roomBytes} of the heap in use. */
-    void add(List<Part> parts, long position, long roomBytes) {
+    void addRestored(List<Part> parts, long position, long roomBytes) {
         for (Part part : parts) {
             if (isWanted(part, position)) {
                 List<HeldPart> held = heapBytes() < roomBytes
@@ -284,13 +293,17 @@ public final class Backlog {
     }
 
     private HeldPart heldLike(HeldPart bundle, Part part) {
+        return bundle.isOnShelf()
+                ? onShelfIfPossible(bundle.position(), part)
+                : HeldPart.inHeap(bundle.position(), part, memory);
+    }
+
+    private HeldPart onShelfIfPossible(long position, Part part) {
         try {
-            return bundle.isOnShelf()
-                    ? HeldPart.onShelf(bundle.position(), part, shelf)
-                    : HeldPart.inHeap(bundle.position(), part, memory);
+            return HeldPart.onShelf(position, part, shelf);
         } catch (UncheckedIOException _) {
             // Only running the input frees a full disk.
-            return HeldPart.inHeap(bundle.position(), part, memory);
+            return HeldPart.inHeap(position, part, memory);
         }
     }
 

@@ -245,7 +245,7 @@ public final class InputLog implements AutoCloseable {
             if (node.view().progress().isRestoring()) {
                 throw EngineException.unavailable("The cluster is being restored from a backup");
             }
-            admission.admit(submission.key(), parts);
+            admission.admit(submission, parts);
         } catch (EngineException refusal) {
             inFlight.remove(submission.key());
             onLogged.accept(firstOpen);
@@ -291,7 +291,7 @@ public final class InputLog implements AutoCloseable {
                     Objects.requireNonNull(inFlight.remove(record.decision().key()));
             inFlightBytes -= heldBytes;
             index(record, span, length);
-            backlog.add(record.accepted(), span.start());
+            backlog.addLogged(record.accepted(), span.start(), admission.lastWindowInHeap());
             admission.recount();
             admission.outstanding().noteLogged(record.decision().key(), record.accepted());
             onLogged.accept(done.firstWindow());
@@ -302,7 +302,7 @@ public final class InputLog implements AutoCloseable {
     /** The input may have been accepted by a node with more memory, or by one that had fewer partitions. */
     private void addRestored(InputRecord record, Span span) {
         try {
-            backlog.add(record.accepted(), span.start(), admission.restoreRoomBytes());
+            backlog.addRestored(record.accepted(), span.start(), admission.restoreRoomBytes());
         } catch (UncheckedIOException e) {
             throw EngineException.unavailable(
                     "its waiting input fits neither the heap nor the disk: " + e.getMessage());

@@ -18,6 +18,7 @@ import dev.windlass.server.metrics.Metrics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ record Control(Backend backend) {
             long epoch,
             int node,
             long time,
+            @Nullable Long clusterTime,
             User user,
             long heapUsedBytes,
             long heapMaxBytes,
@@ -105,6 +107,9 @@ record Control(Backend backend) {
         ClusterStatus cluster = backend.status();
         ClusterStatus.Reserves reserves = cluster.reserves();
         EngineSettings settings = backend.settings();
+        OptionalLong clusterTime = cluster.firstOpenWindow() == null
+                ? OptionalLong.empty()
+                : backend.engine().clusterTime();
         Runtime runtime = Runtime.getRuntime();
         reply.json(new Status(
                 cluster.ready(),
@@ -135,6 +140,7 @@ record Control(Backend backend) {
                 cluster.epoch(),
                 backend.node().id(),
                 System.currentTimeMillis(),
+                clusterTime.isPresent() ? clusterTime.getAsLong() : null,
                 call.user(),
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** Lets a client that is behind keep windows open on the wall clock. Both calls are safe to repeat. */
 record Holding(Backend backend) {
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,128}");
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,128}(\\.[A-Za-z0-9_-]{1,64})?");
 
     /** A client needs this long to get a renewal past a node that has stopped answering. */
     private static final Duration MIN_TTL = Duration.ofSeconds(5);
@@ -32,7 +32,8 @@ record Holding(Backend backend) {
 
     private static String checkName(String name) {
         if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException("a hold's name has 1 to 128 ASCII letters, digits, - and _");
+            throw new IllegalArgumentException(
+                    "a hold's name has 1 to 128 ASCII letters, digits, - and _, and perhaps a point and up to 64 more");
         }
         return name;
     }

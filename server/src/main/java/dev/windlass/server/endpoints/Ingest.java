@@ -28,6 +28,7 @@ import tools.jackson.core.JsonGenerator;
  */
 record Ingest(Backend backend) {
     private static final String KEY_HEADER = "Idempotency-Key";
+    private static final String HOLDING_HEADER = "Windlass-Holding";
     private static final int MAX_KEY_BYTES = 128;
 
     private static final String READ_OTHERWISE =
@@ -67,6 +68,7 @@ record Ingest(Backend backend) {
                 .orElseGet(() -> UUID.randomUUID().toString());
         // A link in microseconds would let a watermark in microseconds through.
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
+        Long heldTime = call.header(HOLDING_HEADER, Times::parseMillis).orElse(null);
         boolean countsDenied = call.parameter("denied", Ingest::checkCounts).isPresent();
         Engine engine = backend.engine();
 
@@ -77,7 +79,7 @@ record Ingest(Backend backend) {
         int copies = now.denied().isEmpty() ? 2 : 3;
         call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
         Verdict verdict = engine.submit(new Submission(
-                key, received.fingerprint(), now.allowed(batch.rows()), now.note(), until, batch.reading()));
+                key, received.fingerprint(), now.allowed(batch.rows()), now.note(), until, batch.reading(), heldTime));
         if (!batch.isCoveredBy(verdict)) {
             throw new Problem(422, READ_OTHERWISE);
         }

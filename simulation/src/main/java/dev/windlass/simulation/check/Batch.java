@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 public final class Batch {
     private final String key;
     private final Rows records;
+    private final @Nullable Long heldTime;
     private final long createdAtMillis;
     private final long watermarkAtCreation;
     private int attempts;
     private @Nullable Verdict verdict;
 
-    Batch(String key, Rows records, long createdAtMillis, long watermarkAtCreation) {
+    Batch(String key, Rows records, @Nullable Long heldTime, long createdAtMillis, long watermarkAtCreation) {
         this.key = key;
         this.records = records;
+        this.heldTime = heldTime;
         this.createdAtMillis = createdAtMillis;
         this.watermarkAtCreation = watermarkAtCreation;
     }
@@ -44,7 +46,7 @@ public final class Batch {
         Rows copy = new Rows(records.width());
         copy.addRange(records, 0, records.size());
         byte[] note = ByteBuffer.allocate(Integer.BYTES).putInt(attempts++).array();
-        return new Submission(key, fingerprint, copy, note);
+        return new Submission(key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime);
     }
 
     boolean isDecided() {

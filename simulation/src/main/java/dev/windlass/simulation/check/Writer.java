@@ -11,6 +11,7 @@ import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.World;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that change a cluster, each checked as its answer arrives. They retry on any node until they have one. */
 public final class Writer {
@@ -33,6 +34,7 @@ public final class Writer {
     private final Watermark watermark;
     private final Audit audit;
     private double unreadChance;
+    private @Nullable Long heldTime;
 
     Writer(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
         this.cluster = cluster;
@@ -48,6 +50,11 @@ public final class Writer {
         unreadChance = chance;
     }
 
+    /** Has new batches say that their sender keeps the window of a time open for them. */
+    public void sayHolding(@Nullable Long time) {
+        heldTime = time;
+    }
+
     /** Sends one random record for each time, under a new key. */
     public Verdict submitAt(long... times) {
         Rows records = new Rows(cluster.plan().inputWidth());
@@ -59,7 +66,8 @@ public final class Writer {
 
     /** Sends records under a new key. */
     public Verdict submit(Rows records) {
-        Batch batch = new Batch("key-" + audit.batches().size(), records, world.millis(), watermark.confirmed());
+        Batch batch =
+                new Batch("key-" + audit.batches().size(), records, heldTime, world.millis(), watermark.confirmed());
         audit.batches().add(batch);
         return caller.insist(node -> attempt(node, batch));
     }

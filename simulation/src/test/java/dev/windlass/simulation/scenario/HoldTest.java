@@ -95,6 +95,22 @@ class HoldTest {
     }
 
     @Test
+    void thePartsOfAHoldMoveSeparatelyAndAreReleasedTogether() {
+        holdingFrom(time -> {
+            s.clients.writer().hold("feed.slow", time + 2_000, TTL);
+            s.clients.writer().hold("feed.fast", time + 4_000, TTL);
+            s.clients.writer().hold("feed", time + 3_000, TTL);
+            s.clients.writer().hold("feeder", time + 6_000, TTL);
+            s.world.sleep(10_000);
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(windowOf(time) + 2);
+
+            s.clients.writer().releaseHold("feed");
+            s.world.sleep(1_000);
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(windowOf(time) + 6);
+        });
+    }
+
+    @Test
     void aHoldCountsWhileANewClusterStillWaitsForNodes() {
         s.clock = ClockMode.WALL;
         s.runFromTheStart(() -> {

@@ -10,6 +10,29 @@ import org.junit.jupiter.api.Test;
 class WaitingInputTest {
     private static final int LINK_BYTES = 24;
 
+    /** The sender cannot close window 0 before it has sent far more of window 1 than the heap has room for. */
+    @Test
+    void batchesThatAWindowWaitsForGetInThoughLaterWindowsHaveFilledTheirRoom() {
+        Scenario s = new Scenario(1);
+        s.nodes = 1;
+        s.partitions = 1;
+        s.memoryBytes = 1 << 20;
+        s.workload = new Components(ComponentsJob.CONTRACTION, 2_000);
+        s.run(() -> {
+            s.submit(0, 100);
+            s.clients.writer().sayHolding(0L);
+            s.clients.expect("send what window 0 waits for", () -> {
+                for (int batch = 0; batch < 100; batch++) {
+                    s.submit(1, 500);
+                }
+            });
+            assertThat(s.clients.status().backlogBytes()).isGreaterThan(s.memoryBytes);
+
+            s.clients.publish(1);
+            s.clients.verify(2);
+        });
+    }
+
     /** A loop that has been dropped shows as input that is prepared a second time. */
     @Test
     void aQueueThatComesLatestWindowFirstIsNotAllKeptPrepared() {
