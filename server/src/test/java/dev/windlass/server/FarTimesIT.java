@@ -6,9 +6,14 @@ import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A time in the wrong unit closes no window, and a file that really is about the future can still be sent. */
 class FarTimesIT {
@@ -38,9 +43,51 @@ class FarTimesIT {
         }
     }
 
-    private CommandRun ingest(RunningCluster cluster, String rows) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneRowFromAFastClockLeavesThePresentOpen(boolean keepOpen) throws IOException {
+        try (var cluster = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            String rows = rowsAtHours(-2, -1, 8);
+            CommandRun history = keepOpen ? ingest(cluster, rows, "--keep-open") : ingest(cluster, rows);
+            assertThat(history.out()).contains("2 accepted", "1 future");
+
+            assertThat(run(cluster, "go-live").exitCode()).isZero();
+            assertThat(ingest(cluster, rowsAtHours(0)).out()).contains("1 accepted");
+        }
+    }
+
+    @Test
+    void aReplayMayPassThePresentAndThenCannotGoLive() throws IOException {
+        try (var cluster = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            CommandRun replay = ingest(cluster, rowsAtHours(-1, 1, 2));
+            assertThat(replay.out()).contains("3 accepted");
+            assertThat(replay.err()).contains("is published: 4 accounts");
+
+            CommandRun live = run(cluster, "go-live");
+            assertThat(live.exitCode()).isOne();
+            assertThat(live.err()).contains("would be late");
+            assertThat(run(cluster, "status").out()).contains("manual");
+        }
+    }
+
+    private static String rowsAtHours(int... hours) {
+        long now = System.currentTimeMillis();
+        return Arrays.stream(hours)
+                .mapToObj(hour -> "100," + hour + "," + (now + hour * 3_600_000L))
+                .collect(Collectors.joining("\n"));
+    }
+
+    private CommandRun ingest(RunningCluster cluster, String rows, String... options) throws IOException {
         Path file = Files.writeString(directory.resolve("links.csv"), "src,dst,time\n" + rows + "\n");
+        return run(
+                cluster,
+                Stream.concat(Stream.of("ingest", file.toString(), "--time-unit", "ms"), Stream.of(options))
+                        .toArray(String[]::new));
+    }
+
+    private static CommandRun run(RunningCluster cluster, String... arguments) {
         return CommandRun.of(
-                "ingest", file.toString(), "--time-unit", "ms", "--url", "http://127.0.0.1:" + cluster.port());
+                Stream.concat(Stream.of(arguments), Stream.of("--url", "http://127.0.0.1:" + cluster.port()))
+                        .toArray(String[]::new));
     }
 }

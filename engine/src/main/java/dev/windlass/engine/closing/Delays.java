@@ -25,17 +25,29 @@ public final class Delays {
     /** Until that time, a delayed request may have been sent with records for this window or a later one. */
     record Sighting(long window, long until) {}
 
-    /** The fields of this class, as of a moment that is given both on its own line and by the cluster's clock. */
+    /**
+     * The fields of this class, as of a moment that is given both on its own line and by the cluster's clock.
+     *
+     * @param lastedTime the same moment without any gap or jump of the clock that has not lasted, or 0 from an earlier release
+     */
     public record Saved(
             long now,
             long clusterTime,
+            long lastedTime,
             List<Outage> outages,
             List<Absence> absences,
             List<Sighting> sightings,
             Queues.Saved queues) {
         /** Nothing is known of the time before, so none of it counts against the grace. */
         public static Saved beginningAt(long clusterTime) {
-            return new Saved(0, clusterTime, List.of(new Outage(LONG_AGO, 0)), List.of(), List.of(), Queues.Saved.NONE);
+            return new Saved(
+                    0,
+                    clusterTime,
+                    clusterTime,
+                    List.of(new Outage(LONG_AGO, 0)),
+                    List.of(),
+                    List.of(),
+                    Queues.Saved.NONE);
         }
     }
 
@@ -51,9 +63,15 @@ public final class Delays {
         this.queues = new Queues(saved.queues());
     }
 
-    Saved save(long now, long clusterTime) {
+    Saved save(long now, long clusterTime, long lastedTime) {
         return new Saved(
-                now, clusterTime, List.copyOf(outages), List.copyOf(absences), List.copyOf(sightings), queues.save());
+                now,
+                clusterTime,
+                lastedTime,
+                List.copyOf(outages),
+                List.copyOf(absences),
+                List.copyOf(sightings),
+                queues.save());
     }
 
     Queues queues() {

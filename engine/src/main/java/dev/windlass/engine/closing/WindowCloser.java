@@ -108,8 +108,8 @@ public final class WindowCloser {
         attendance.noteReport(sender, report, firstOpen, state instanceof IngestDown);
     }
 
-    public Delays.Saved save() {
-        return delays.save(now, clusterTime);
+    public Delays.Saved save(long lastedTime) {
+        return delays.save(now, clusterTime, lastedTime);
     }
 
     /** Returns the windows that may be closed now, if any, in order. Called several times a second. */

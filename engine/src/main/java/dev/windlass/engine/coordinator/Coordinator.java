@@ -120,7 +120,7 @@ final class Coordinator {
                 cell::value,
                 () -> Optional.ofNullable(committer.batch()),
                 () -> wroteAt);
-        this.closing = new WallClosing(node, roster, herald, succession);
+        this.closing = new WallClosing(node, roster, herald, succession, cell.value());
         this.voterCount = new VoterCount(
                 herald::nextSequence,
                 voter -> roster.live(voter).map(Report::echo).orElse(0L));
@@ -285,6 +285,7 @@ final class Coordinator {
                 planner.failure(),
                 planner.isCancelled(),
                 closing.reasonToWait(),
+                closing.remarkOnClock(cell.value()),
                 budget.reserves(placement.unprotected()),
                 leastEcho);
     }

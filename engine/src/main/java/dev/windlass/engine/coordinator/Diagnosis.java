@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failure why the last attempt at the next window failed, if it did
  * @param reasonToWait why the first open window is open, if it is due and under no hold
+ * @param remarkOnClock sentences that name a clock which may be wrong, or nothing
  * @param leastEcho a member is up only if it has answered the directive with this sequence, or a later one
  */
 record Diagnosis(
@@ -42,6 +43,7 @@ record Diagnosis(
         Report.@Nullable Failure failure,
         boolean cancelled,
         String reasonToWait,
+        String remarkOnClock,
         ClusterStatus.Reserves reserves,
         long leastEcho) {
     static final long ANY_ECHO = 0;
@@ -72,7 +74,7 @@ record Diagnosis(
                                 .orElse(0L))
                         .sum(),
                 (reserves.shortage() == null ? "" : reserves.shortage().refusal() + ". ")
-                        + doubtfulClock()
+                        + remarkOnClock
                         + blocker(clusterTime),
                 reserves,
                 nodes,
@@ -155,22 +157,6 @@ record Diagnosis(
         return report.loop().ready()
                 ? Optional.empty()
                 : Optional.of("is " + report.loop().activity());
-    }
-
-    /** Names a clock that has jumped, if enough have to put the cluster's time in doubt. */
-    private String doubtfulClock() {
-        if (control.watermark().clock() == ClockMode.MANUAL || !roster.isTimeInDoubt()) {
-            return "";
-        }
-        return roster.nodes()
-                .boxed()
-                .flatMap(node -> roster.live(node).map(Report::clockJumpMillis).filter(jump -> jump != 0).stream()
-                        .map(jump ->
-                                "The clock of node %d has jumped %d s %s, and is followed only once that has lasted. "
-                                        .formatted(
-                                                node, Math.round(Math.abs(jump) / 1e3), jump > 0 ? "ahead" : "back")))
-                .findFirst()
-                .orElse("");
     }
 
     private String blocker(long clusterTime) {

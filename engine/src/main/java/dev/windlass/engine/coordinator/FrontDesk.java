@@ -106,11 +106,14 @@ final class FrontDesk {
 
     private Request.Done useWallClock() {
         Coordinator current = coordinator.get();
+        limit.requirePresentOpen(current.readControl().watermark(), current.clusterTime());
         current.propose(
-                control -> control.withWatermark(new Watermark(
-                        ClockMode.WALL,
-                        control.watermark().firstOpen(),
-                        control.watermark().closings())),
+                control -> limit.closesPresent(control.watermark(), current.clusterTime())
+                        ? control
+                        : control.withWatermark(new Watermark(
+                                ClockMode.WALL,
+                                control.watermark().firstOpen(),
+                                control.watermark().closings())),
                 (control, _) -> control.watermark().clock() == ClockMode.WALL,
                 "The change of clock is not stored yet");
         current.awaitAllInformed();

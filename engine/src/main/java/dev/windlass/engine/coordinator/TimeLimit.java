@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.protocol.Origin;
@@ -8,10 +9,13 @@ import java.time.Instant;
 
 /**
  * Refuses a watermark or a hold that is more than a year past both the present and the latest accepted record. Neither
- * moves back, so a time in microseconds could not be undone.
+ * moves back, so a time in microseconds could not be undone. For the same reason it keeps the wall clock from starting behind the watermark.
  */
 record TimeLimit(EngineSettings settings) {
     private static final long YEAR_MILLIS = Duration.ofDays(366).toMillis();
+
+    /** A client that retries gets past this much by itself. */
+    private static final long SHORT_WAIT_MILLIS = Duration.ofMinutes(1).toMillis();
 
     /** Throws if the time of a {@code call} is past the limit. A record counts as made at the end of its window. */
     void require(String call, long time, Coordinator coordinator) {
@@ -28,6 +32,24 @@ record TimeLimit(EngineSettings settings) {
                 "The " + call + " " + time + " is " + Instant.ofEpochMilli(time)
                         + ", more than a year past both the present and the latest accepted input."
                         + " Times are in milliseconds since 1970");
+    }
+
+    boolean closesPresent(Watermark watermark, long now) {
+        return watermark.clock() == ClockMode.MANUAL && watermark.firstOpen() > settings.windowOf(now);
+    }
+
+    /** Throws if a switch to the wall clock would leave every link of the present late. */
+    void requirePresentOpen(Watermark watermark, long now) {
+        if (closesPresent(watermark, now)) {
+            long closedUntil = settings.startOf(watermark.firstOpen());
+            throw new EngineException(
+                    closedUntil - now <= SHORT_WAIT_MILLIS
+                            ? EngineException.Reason.UNAVAILABLE
+                            : EngineException.Reason.WRONG_CLOCK,
+                    "Windows are closed until " + Instant.ofEpochMilli(closedUntil) + ", and it is "
+                            + Instant.ofEpochMilli(now) + ", so live links would be late."
+                            + " Go live after that time, or load a new cluster and leave the present open");
+        }
     }
 
     /** Asks every member afresh, since the record may have been accepted a moment ago. */

@@ -18,19 +18,22 @@ final class WallClosing implements Observer {
     private final Roster roster;
     private final Herald herald;
     private final Coordinator.Succession succession;
+    private final LastedTime lasted;
 
     /** Exists once there is a plan on the wall clock, and the time is known. */
     private @Nullable WindowCloser closer;
 
-    WallClosing(NodeContext node, Roster roster, Herald herald, Coordinator.Succession succession) {
+    WallClosing(NodeContext node, Roster roster, Herald herald, Coordinator.Succession succession, Control claimed) {
         this.node = node;
         this.roster = roster;
         this.herald = herald;
         this.succession = succession;
+        this.lasted = new LastedTime(node.fibers()::now, roster, claimed, herald.clusterTime());
     }
 
     /** Returns the control record with every window closed that the wall clock allows. */
     Control advance(Control control) {
+        lasted.review();
         Watermark watermark = control.watermark();
         if (watermark.clock() == ClockMode.MANUAL || !roster.hearsMajorityOfVoters()) {
             return control;
@@ -43,6 +46,9 @@ final class WallClosing implements Observer {
             return below > watermark.firstOpen()
                     ? control.withWatermark(watermark.closedBelow(below, clusterTime(), clusterTime()))
                     : control;
+        }
+        if (lasted.forbidsClosing()) {
+            return control;
         }
         Control next = control;
         for (WindowCloser.Close close : closer(control).advance(control.plan(), watermark.firstOpen(), firstHeld)) {
@@ -61,10 +67,31 @@ final class WallClosing implements Observer {
 
     /** Returns the delays to store with a control record. */
     Delays.@Nullable Saved save(Control control) {
-        return closer == null ? control.delays() : closer.save();
+        return closer == null ? control.delays() : closer.save(lasted.time());
+    }
+
+    /** Returns the latest published window that counts for retention. One that only a doubtful clock has closed does not. */
+    long lastSurelyPast(Control control) {
+        return control.watermark().clock() == ClockMode.MANUAL
+                ? control.published()
+                : Math.min(control.published(), node.settings().windowOf(Math.min(clusterTime(), lasted.time())));
+    }
+
+    String remarkOnClock(Control control) {
+        if (control.watermark().clock() == ClockMode.MANUAL) {
+            return "";
+        }
+        long aheadSeconds = (node.settings().startOf(control.watermark().firstOpen()) - clusterTime()) / 1_000;
+        return lasted.remark()
+                + (aheadSeconds > 1
+                        ? "Windows are closed " + aheadSeconds + " s ahead of the clock, so it is wrong or has been. "
+                        : "");
     }
 
     String reasonToWait() {
+        if (lasted.forbidsClosing()) {
+            return "until the clock can be trusted";
+        }
         return closer == null ? "until the cluster has started" : closer.reasonToWait();
     }
 

@@ -74,7 +74,7 @@ class DelaysTest {
                 drawn.queues().noteStopped(random.nextLong(5_000), from, 85_000);
                 drawn.queues().noteHead(random.nextInt(30), random.nextLong(30_000));
             }
-            Delays inherited = new Delays(drawn.save(30_000, 0));
+            Delays inherited = new Delays(drawn.save(30_000, 0, 0));
             long grace = random.nextLong(6_000);
             long earlier = Long.MIN_VALUE;
             for (long window = 0; window < 30; window++) {
@@ -93,6 +93,6 @@ class DelaysTest {
     }
 
     private static Delays none() {
-        return new Delays(new Delays.Saved(0, 0, List.of(), List.of(), List.of(), Queues.Saved.NONE));
+        return new Delays(new Delays.Saved(0, 0, 0, List.of(), List.of(), List.of(), Queues.Saved.NONE));
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +32,18 @@ public record RecordFile(
 
     /** Hands over the number and the batches of each window that has records. The tally gets every other row. */
     public void forEachWindow(BiConsumer<Long, List<Rows>> consumer) {
+        forEachWindowOf(_ -> consumer);
+    }
+
+    /** Like {@link #forEachWindow}, for a consumer that needs the number of all records. */
+    public void forEachWindowOf(LongFunction<BiConsumer<Long, List<Rows>>> consumerOfTotal) {
         boolean links = input.names().containsAll(List.of("src", "dst")) && LINK_COLUMNS.containsAll(input.names());
         Header header = new Header(options, links ? List.of() : ownColumns());
         SharedIds.Ranges ranges = new SharedIds.Ranges();
         Tables tables = new Tables(
                 header, input.width(), tally, layout -> links ? linkReader(layout, ranges) : tableReader(layout));
         try (SortedRows records = tables.sort(files, windowLength())) {
+            BiConsumer<Long, List<Rows>> consumer = consumerOfTotal.apply(records.size());
             while (records.hasNext()) {
                 long number = records.nextWindow();
                 List<Rows> batches = new ArrayList<>();

@@ -30,17 +30,17 @@ final class FileBatches {
     }
 
     private final SortedRows links;
-    private final long lastWindow;
+    private final Horizon horizon;
     private long count;
 
-    /** Leaves the links after {@code lastWindow} where they are. */
-    FileBatches(SortedRows links, long lastWindow) {
+    /** Tells the {@code horizon} of the links that it takes. */
+    FileBatches(SortedRows links, Horizon horizon) {
         this.links = links;
-        this.lastWindow = lastWindow;
+        this.horizon = horizon;
     }
 
     boolean hasNext() {
-        return links.hasNext() && links.nextWindow() <= lastWindow;
+        return links.hasNext();
     }
 
     Cut next() {
@@ -54,7 +54,9 @@ final class FileBatches {
                 break;
             }
             last = window;
-            links.take(rows, Math.min(MAX_LINKS, rows.size() + STEP_LINKS));
+            int before = rows.size();
+            links.take(rows, Math.min(MAX_LINKS, before + STEP_LINKS));
+            horizon.note(window, rows.size() - before, links.size());
         }
         return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
     }

@@ -91,14 +91,20 @@ public final class IngestCommand extends RemoteCommand {
 
     private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
         try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.REQUIRED, window, tally)) {
-            return new Upload(client, statusOnceReady(client, tally), links, tally).run(System.currentTimeMillis());
+            Status cluster = statusOnceReady(client, tally);
+            return new Upload(client, cluster, horizonOn(cluster), links, tally).run();
         }
     }
 
     private OptionalLong sendRecords(WindlassClient client, Duration window, JobClient.Description job, Tally tally)
             throws InterruptedException {
         RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
-        return new RecordIngest(client, statusOnceReady(client, tally), records).run(System.currentTimeMillis());
+        Status cluster = statusOnceReady(client, tally);
+        return new RecordIngest(client, cluster, horizonOn(cluster), records).run();
+    }
+
+    private Horizon horizonOn(Status cluster) {
+        return new Horizon(cluster, System.currentTimeMillis(), keepOpen);
     }
 
     /** A node that cannot be sure of the first open window may also be wrong about the clock. */

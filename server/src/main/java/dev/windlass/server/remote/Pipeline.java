@@ -3,7 +3,6 @@ package dev.windlass.server.remote;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.server.text.DateRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +23,10 @@ import org.jspecify.annotations.Nullable;
  * one, and never further. So a file's own rows are never late, wherever a run stops.
  */
 final class Pipeline implements AutoCloseable {
-    static final String TOO_FAR_AHEAD =
-            "its time is over a day from now. If that is meant, and before the year 10000, send it in a file with nothing from the past";
-
     /** A batch of text ids takes about a third of this while it is under way. */
     private static final long HEAP_BYTES_PER_BATCH = 32 << 20;
 
     private static final int MAX_UNDER_WAY = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BATCH, 1, 32);
-
-    /** Beyond this, a time in a file of history is a mistake and not a zone's offset. */
-    private static final Duration MAX_AHEAD_OF_NOW = Duration.ofDays(1);
 
     /** Well within the year by which a watermark may pass the latest accepted link. */
     private static final Duration MAX_STEP_INTO_FUTURE = Duration.ofDays(180);
@@ -41,25 +35,28 @@ final class Pipeline implements AutoCloseable {
 
     private final WindlassClient client;
     private final Status cluster;
+    private final LongSupplier lastToClose;
+    private final LongSupplier lastToAccept;
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
     private final ExecutorService senders = Executors.newCachedThreadPool();
     private CompletableFuture<?> watermarkCalls = CompletableFuture.completedFuture(null);
     private volatile long firstOpenWindow;
     private long sentUntil;
 
+    /** Follows the rows as far as they go. */
     Pipeline(WindlassClient client, Status cluster) {
-        this.client = client;
-        this.cluster = cluster;
+        this(client, cluster, () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
     }
 
-    /** The watermark never moves back, so one wrong year in a file of history must not drag it into the future. */
-    static long lastPlausibleWindow(Status cluster, long firstWindow, long nowMillis) {
-        if (!cluster.isOnManualClock()) {
-            return Long.MAX_VALUE;
-        }
-        return firstWindow <= cluster.windowOf(nowMillis)
-                ? cluster.windowOf(nowMillis + MAX_AHEAD_OF_NOW.toMillis()) + cluster.futureWindows()
-                : cluster.windowOf(DateRange.END_MILLIS - 1);
+    Pipeline(WindlassClient client, Status cluster, Horizon horizon) {
+        this(client, cluster, () -> horizon.lastToClose().orElse(0), horizon::lastToAccept);
+    }
+
+    private Pipeline(WindlassClient client, Status cluster, LongSupplier lastToClose, LongSupplier lastToAccept) {
+        this.client = client;
+        this.cluster = cluster;
+        this.lastToClose = lastToClose;
+        this.lastToAccept = lastToAccept;
     }
 
     static long endOf(Status cluster, long window) {
@@ -75,7 +72,7 @@ final class Pipeline implements AutoCloseable {
      */
     void add(long firstWindow, long lastWindow, Function<@Nullable Long, Verdict> send, Consumer<Verdict> settle)
             throws InterruptedException {
-        long start = cluster.startOf(firstWindow);
+        long start = cluster.startOf(Math.min(firstWindow, lastToClose.getAsLong()));
         boolean leaps = cluster.isOnManualClock()
                 && start > System.currentTimeMillis()
                 && start - sentUntil > MAX_STEP_INTO_FUTURE.toMillis();
@@ -83,9 +80,10 @@ final class Pipeline implements AutoCloseable {
         // meanwhile.
         long openFrom = leaps ? cluster.windowOf(sentUntil) : firstWindow;
         followVerdicts(MAX_UNDER_WAY - 1, openFrom);
-        Long until = cluster.isOnManualClock() ? endOf(cluster, lastWindow) : null;
+        long end = endOf(cluster, Math.min(lastWindow, lastToAccept.getAsLong()));
+        Long until = cluster.isOnManualClock() ? end : null;
         underWay.add(new UnderWay(openFrom, senders.submit(() -> send.apply(until)), settle));
-        sentUntil = Math.max(sentUntil, endOf(cluster, lastWindow));
+        sentUntil = Math.max(sentUntil, end);
         if (leaps) {
             followVerdicts(0, firstWindow);
         }
@@ -116,7 +114,8 @@ final class Pipeline implements AutoCloseable {
     }
 
     /** Moves the watermark in the background. Moves that queue up behind a call become one. */
-    private void openFrom(long window) throws InterruptedException {
+    private void openFrom(long wanted) throws InterruptedException {
+        long window = Math.min(wanted, lastToClose.getAsLong());
         if (watermarkCalls.isDone()) {
             resultOf(watermarkCalls);
         }

@@ -42,10 +42,18 @@ public final class RecordUpload implements AutoCloseable {
             Status cluster,
             InputColumns input,
             BiConsumer<String, Verdict.Rejection> onRejection) {
+        this(client, new Pipeline(client, cluster), input, onRejection);
+    }
+
+    RecordUpload(
+            WindlassClient client,
+            Pipeline pipeline,
+            InputColumns input,
+            BiConsumer<String, Verdict.Rejection> onRejection) {
         this.client = client;
         this.input = input;
         this.onRejection = onRejection;
-        this.pipeline = new Pipeline(client, cluster);
+        this.pipeline = pipeline;
         this.batch = new Rows(input.width());
     }
 
@@ -80,7 +88,7 @@ public final class RecordUpload implements AutoCloseable {
         pipeline.close();
     }
 
-    static String describe(InputColumns input, Rows rows, int row) {
+    private static String describe(InputColumns input, Rows rows, int row) {
         return String.join(",", input.texts(rows, row));
     }
 

@@ -1,7 +1,6 @@
 package dev.windlass.server.remote;
 
 import dev.windlass.api.Rows;
-import dev.windlass.client.Batch;
 import dev.windlass.client.DeniedLinks;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
@@ -17,26 +16,25 @@ import java.util.OptionalLong;
 final class Upload {
     private final WindlassClient client;
     private final Status cluster;
+    private final Horizon horizon;
     private final SortedRows links;
     private final Tally tally;
     private long answered;
 
-    Upload(WindlassClient client, Status cluster, SortedRows links, Tally tally) {
+    Upload(WindlassClient client, Status cluster, Horizon horizon, SortedRows links, Tally tally) {
         this.client = client;
         this.cluster = cluster;
+        this.horizon = horizon;
         this.links = links;
         this.tally = tally;
     }
 
-    /** Returns the last window that a link was sent for, which is left open. */
-    OptionalLong run(long nowMillis) throws InterruptedException {
-        long firstWindow = links.hasNext() ? links.nextWindow() : Long.MAX_VALUE;
-        FileBatches batches = new FileBatches(links, Pipeline.lastPlausibleWindow(cluster, firstWindow, nowMillis));
-        OptionalLong lastWindow = OptionalLong.empty();
-        try (Pipeline pipeline = new Pipeline(client, cluster)) {
+    /** Returns the last window that the file may close, which is left open. */
+    OptionalLong run() throws InterruptedException {
+        FileBatches batches = new FileBatches(links, horizon);
+        try (Pipeline pipeline = new Pipeline(client, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();
-                lastWindow = OptionalLong.of(cut.lastWindow());
                 pipeline.add(
                         cut.firstWindow(),
                         cut.lastWindow(),
@@ -44,17 +42,16 @@ final class Upload {
                                 (until == null ? cut.encode() : cut.encode().acceptedUntil(until)).countingDenied()),
                         verdict -> settle(cut.links(), verdict));
             }
-            pipeline.finish(lastWindow.orElse(0));
+            pipeline.finish(horizon.lastToClose().orElse(0));
         }
-        refuseTheRest();
-        return lastWindow;
+        return horizon.lastToClose();
     }
 
     private void settle(Rows sent, Verdict verdict) {
         tally.accept(verdict.accepted());
         for (Verdict.Rejection rejection : verdict.rejected()) {
             if (!rejection.reason().equals(Tally.DENIED)) {
-                tally.refuse(FileLinks.place(sent, rejection.index()), rejection.reason(), rejection.explanation());
+                tally.refuse(FileLinks.place(sent, rejection.index()), rejection.reason(), horizon.explain(rejection));
             }
         }
         for (DeniedLinks entry : verdict.denied()) {
@@ -67,15 +64,5 @@ final class Upload {
         answered += sent.size();
         tally.progress(
                 () -> "Sent %d of %d links (%d%%)".formatted(answered, links.size(), 100 * answered / links.size()));
-    }
-
-    private void refuseTheRest() {
-        while (links.hasNext()) {
-            Rows rest = new Rows(FileLinks.WIDTH);
-            links.take(rest, Batch.SAFE_LINKS);
-            for (int row = 0; row < rest.size(); row++) {
-                tally.refuse(FileLinks.place(rest, row), "future", Pipeline.TOO_FAR_AHEAD);
-            }
-        }
     }
 }

@@ -82,6 +82,43 @@ class ClockJumpTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void twoStartsWithAClockAheadCloseNothingOnASmallCluster(int nodes) {
+        run(nodes, () -> {
+            long first = s.cluster.settings().windowOf(s.clients.watermark().now());
+            assertThatARecordOfNowIsAccepted();
+            for (int start = 0; start < 2; start++) {
+                restartWithClockErrors(TWO_DAYS_MILLIS);
+                assertThat(s.cluster.engine(0).status().blockedBy()).contains("clock", "no window closes");
+            }
+
+            restartWithClockErrors(0);
+            assertThatARecordOfNowIsAccepted();
+            s.clients.readWhole(first);
+            s.clients.verify(3);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,50,0", "3,2880,0", "1,2880,300"})
+    void afterAGapWindowsCloseAtOnceUnlessItIsLongAndTheClocksAreFew(int nodes, int gapMinutes, int waitSeconds) {
+        run(nodes, () -> {
+            long gapMillis = gapMinutes * 60_000L;
+            long present = s.cluster.settings().windowOf(s.clients.watermark().now() + gapMillis);
+            restartWithClockErrors(gapMillis);
+            s.world.sleep(waitSeconds * 1_000L);
+
+            assertThat(s.cluster.engine(0).status().published()).isGreaterThan(present);
+        });
+    }
+
+    private void restartWithClockErrors(long millis) {
+        s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
+        setClockErrors(millis);
+        s.world.sleep(30_000);
+    }
+
     private void run(int nodes, Runnable script) {
         s.nodes = nodes;
         s.clock = ClockMode.WALL;

@@ -64,6 +64,16 @@ class FarWatermarkTest {
         s.run(() -> assertRefused(() -> s.cluster.engine(1).hold("feed", NOW * 1_000, Duration.ofMinutes(1))));
     }
 
+    @Test
+    void theWallClockDoesNotStartBehindTheWatermark() {
+        s.run(() -> {
+            s.clients.writer().advanceWatermark(NOW + 20_000);
+            s.clients.writer().useWallClock();
+
+            assertThat(s.world.millis()).isGreaterThan(19_000);
+        });
+    }
+
     private static void assertRefused(ThrowingCallable call) {
         assertThatThrownBy(call).isInstanceOf(EngineException.class).hasMessageContaining("more than a year");
     }

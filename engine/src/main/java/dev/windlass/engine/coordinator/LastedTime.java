@@ -1,0 +1,77 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.closing.Delays;
+import dev.windlass.engine.protocol.SteadyClock;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * The time that has certainly come. A node cannot see that its clock is wrong when it starts, but the cluster knows when it last
+ * ran. So it takes the gap since then for a jump, which is believed only once it has lasted.
+ */
+final class LastedTime {
+    /** Shorter gaps are ordinary restarts, and go unmentioned. */
+    private static final long NOTABLE_GAP_MILLIS = Duration.ofMinutes(1).toMillis();
+
+    /** No time zone is wrong by less. After a shorter gap, windows close at once. */
+    private static final long SUSPECT_GAP_MILLIS = Duration.ofHours(1).toMillis();
+
+    private static final int CLOCKS_TO_OUTVOTE_ONE = 3;
+
+    private final Roster roster;
+    private final SteadyClock clock;
+
+    LastedTime(LongSupplier monotonicMillis, Roster roster, Control claimed, long clusterTime) {
+        this.roster = roster;
+        this.clock = new SteadyClock(monotonicMillis);
+        Delays.Saved saved = claimed.delays();
+        long stored = saved == null || saved.lastedTime() == 0 ? claimed.aliveAt() : saved.lastedTime();
+        clock.read(claimed.plan().epoch() == 0 ? clusterTime : stored);
+    }
+
+    /** Reads the later time of a clock in doubt, so that a jump which the nodes have seen need not last twice. */
+    void review() {
+        roster.latestTime().ifPresent(clock::read);
+    }
+
+    long time() {
+        return clock.time();
+    }
+
+    /** Tells whether windows must wait, because a wrong clock would close them for good and no other could outvote it. */
+    boolean forbidsClosing() {
+        return roster.lineup().voters() < CLOCKS_TO_OUTVOTE_ONE
+                && roster.clusterTime().orElse(time()) - time() >= SUSPECT_GAP_MILLIS;
+    }
+
+    /** Returns a sentence that names the clock if the time is in doubt, or nothing. */
+    String remark() {
+        if (roster.isTimeInDoubt()) {
+            return roster.nodes()
+                    .mapToObj(this::remarkOnJumpOf)
+                    .filter(remark -> !remark.isEmpty())
+                    .findFirst()
+                    .orElse("");
+        }
+        long gap = clock.jumpMillis();
+        if (Math.abs(gap) < NOTABLE_GAP_MILLIS) {
+            return "";
+        }
+        return gap < 0
+                ? "The clock is %d s behind the cluster's last run. ".formatted(seconds(gap))
+                : "The clock is %d s past the cluster's last run. Until that has lasted, for five minutes at most, no window %s. "
+                        .formatted(seconds(gap), forbidsClosing() ? "closes" : "expires early");
+    }
+
+    private String remarkOnJumpOf(int node) {
+        long jump = roster.live(node).map(report -> report.clockJumpMillis()).orElse(0L);
+        return jump == 0
+                ? ""
+                : "The clock of node %d has jumped %d s %s, and is followed only once that has lasted. "
+                        .formatted(node, seconds(jump), jump > 0 ? "ahead" : "back");
+    }
+
+    private static long seconds(long millis) {
+        return Math.round(Math.abs(millis) / 1e3);
+    }
+}
