@@ -43,7 +43,7 @@ class StoredFormatsIT {
             checkLists(cluster);
             assertThat(cluster.get(0, "/v1/tokens").text()).contains("{\"name\":\"analyst\",\"roles\":[\"read\"]");
             checkOpenWindow(cluster);
-            checkClaimsAboutTime(cluster);
+            checkClaimsAboutTime(cluster, sample);
         }
     }
 
@@ -60,7 +60,7 @@ class StoredFormatsIT {
             checkLists(cluster);
             cluster.send(0, "6", "30,31,300001\n");
             checkOpenWindow(cluster);
-            checkClaimsAboutTime(cluster);
+            checkClaimsAboutTime(cluster, backup);
         }
     }
 
@@ -105,11 +105,12 @@ class StoredFormatsIT {
                 .containsExactly("300000", "180000", "1000", "240001", "240000");
     }
 
-    /** The samples' releases did not keep the links that joined. Window 5 is published by this release. */
-    private static void checkClaimsAboutTime(RunningCluster cluster) {
-        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").text()).contains("\"earliest\":false");
+    /** Releases before 0.3.0 did not keep the links that joined. Window 5 is published by this release. */
+    private static void checkClaimsAboutTime(RunningCluster cluster, Path sample) {
+        boolean earliest = !sample.getFileName().toString().matches("0\\.[12]\\..*");
+        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").text()).contains("\"earliest\":" + earliest);
         Caller.Answer history = cluster.get(0, "/v1/components/3/history");
-        assertThat(history.text()).contains("\"more\":false,\"earliest\":false");
+        assertThat(history.text()).contains("\"more\":false,\"earliest\":" + earliest);
         assertThat(history.json().findValuesAsString("time"))
                 .containsExactly("300000", "240001", "240000", "180000", "1000");
         assertThat(cluster.get(0, "/v1/components/3/history?limit=1").text())
