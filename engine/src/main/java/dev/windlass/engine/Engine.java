@@ -64,6 +64,9 @@ public interface Engine {
     /** Returns the first window with input after the given one, among those that are published and still kept. */
     Optional<WindowSummary> nextWithInput(long afterWindow);
 
+    /** Returns what has not expired, as far as this node has heard. That covers all that {@link #nextWithInput} has passed over. */
+    Kept kept();
+
     /** Opens a window that is published and still kept. */
     PublishedWindow open(long window);
 

@@ -150,6 +150,11 @@ public final class Node implements Engine {
     }
 
     @Override
+    public Kept kept() {
+        return reads.kept();
+    }
+
+    @Override
     public PublishedWindow open(long window) {
         turnAwayIfSlow();
         return reads.open(window);

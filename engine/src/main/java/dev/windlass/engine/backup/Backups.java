@@ -1,10 +1,10 @@
 package dev.windlass.engine.backup;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.engine.read.Reads;
@@ -36,16 +36,17 @@ public final class Backups {
                         commit.records(),
                         commit.supersteps(),
                         commit.totals(),
-                        commit.watermarkAt(),
+                        commit.dueAt(window, node.settings()),
                         commit.closedAt(),
                         commit.publishedAt(),
-                        commit.retryWaitMillis()));
+                        commit.retryWaitMillis(),
+                        commit.graceMillis()));
     }
 
     /** Reads the page at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
     public Page page(long window, int partition, long position) {
         return node.fibers().enter(() -> {
-            reads.requireOwnersReadable(window, node.settings().keptWindows());
+            reads.requireOwnersReadable(window, Kept::firstWindow);
             var request = new BackupCalls.ReadPage(node.view().plan().epoch(), partition, window, position);
             return node.router().callOwner(partition, request);
         });
@@ -59,12 +60,6 @@ public final class Backups {
     /** Returns the shape that a backup would have here, where the job may have gained archives. */
     public Shape shapeOnceRestored(Head head) {
         return head.shape().withGainsOf(node.catalog().job());
-    }
-
-    /** Returns the first window that this cluster has ever held, as far as this node has heard. */
-    public long firstWindow() {
-        Origin origin = node.fibers().enter(() -> node.view().progress()).origin();
-        return origin == null ? 0 : origin.window();
     }
 
     /** Tells whether a restore has begun and not ended, as far as this node has heard. */

@@ -25,6 +25,7 @@ final class Committer {
     private final Roster roster;
     private final int maxBatchWindows;
     private final long batchRecords;
+    private final long graceMillis;
     private final EarlyPasses early;
     private long batches;
     private @Nullable Batch batch;
@@ -36,6 +37,7 @@ final class Committer {
         this.maxBatchWindows = node.tuning().limit(Limit.BATCH_WINDOWS);
         this.catalog = node.catalog();
         this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
+        this.graceMillis = node.settings().grace().toMillis();
         this.early = new EarlyPasses(node);
         this.roster = roster;
     }
@@ -187,7 +189,7 @@ final class Committer {
         return sum;
     }
 
-    private static Control commitPasses(Control control, long clusterTime) {
+    private Control commitPasses(Control control, long clusterTime) {
         Passes passes = control.passes();
         return commit(
                 control,
@@ -197,7 +199,7 @@ final class Committer {
                 clusterTime);
     }
 
-    private static Control commitEmptyBelow(Control control, long window, long clusterTime) {
+    private Control commitEmptyBelow(Control control, long window, long clusterTime) {
         return window - 1 <= control.published()
                 ? control
                 : commit(
@@ -208,7 +210,7 @@ final class Committer {
                         clusterTime);
     }
 
-    private static Control commit(
+    private Control commit(
             Control control, WindowCount last, int supersteps, List<Commit.Total> totals, long clusterTime) {
         Watermark.Closing closing = control.watermark().closingOf(last.window());
         Commit commit = new Commit(
@@ -220,7 +222,8 @@ final class Committer {
                 closing.watermarkAt(),
                 closing.closedAt(),
                 Math.max(clusterTime, closing.closedAt()),
-                closing.retryWaitMillis());
+                closing.retryWaitMillis(),
+                graceMillis);
         // A window without passes leaves the base as it is.
         return control.withHistory(control.history().with(commit, control.base()));
     }

@@ -75,7 +75,8 @@ record Control(
                 history.lastPass(),
                 passes().count(),
                 origin,
-                knownVoters());
+                knownVoters(),
+                history.kept());
     }
 
     Voters knownVoters() {

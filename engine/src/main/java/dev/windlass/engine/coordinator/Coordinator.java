@@ -60,6 +60,7 @@ final class Coordinator {
     private final Placement placement;
     private final Budget budget;
     private final HistoryPages pages;
+    private final Expiring expiring;
     private final Signal news;
     private final Signal decided;
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
@@ -128,6 +129,7 @@ final class Coordinator {
         this.planner = new Planner(node, roster, new Membership(roster, blame, placement), placement, budget, damage);
         this.pages = new HistoryPages(
                 fibers, node.platform().metadata(), node.tuning().limit(Limit.HISTORY_PAGE_COMMITS));
+        this.expiring = new Expiring(node.settings(), roster, pages, closing);
         this.failures = new FailureWatch(node, roster, herald, cell.value(), () -> diagnose(Diagnosis.ANY_ECHO));
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
@@ -314,6 +316,7 @@ final class Coordinator {
                 && !next.progress().isRestoring()) {
             next = withCommits(next);
         }
+        next = expiring.advance(next);
         if (committer.batch() != null && !committer.batch().equals(running)) {
             herald.announce();
         }
@@ -373,8 +376,7 @@ final class Coordinator {
     }
 
     private Control withTidyHistory(Control stored) {
-        long oldestKept = stored.published() - node.settings().keptWindows() + 1;
-        return stored.withHistory(fibers.retry(() -> pages.tidy(stored.history(), oldestKept), _ -> {}));
+        return stored.withHistory(fibers.retry(() -> pages.tidy(stored.history()), _ -> {}));
     }
 
     private void write(Control next) {

@@ -57,7 +57,7 @@ final class FrontDesk {
     private Commit commitOf(long window) {
         Coordinator current = coordinator.get();
         Control control = recordThrough(window, current);
-        if (window < oldestKept(control)) {
+        if (window < control.history().firstKept()) {
             throw EngineException.noLongerKept(window);
         }
         return current.findCommit(control, window, _ -> true)
@@ -68,10 +68,17 @@ final class FrontDesk {
     private CoordinatorCalls.MaybeCommit nextWithInput(CoordinatorCalls.ReadNextWithInput request) {
         Coordinator current = coordinator.get();
         Control control = recordThrough(request.lastWindow(), current);
-        long from = Math.max(Math.min(request.afterWindow(), control.published()) + 1, oldestKept(control));
-        return new CoordinatorCalls.MaybeCommit(current.findCommit(control, from, commit -> commit.records() > 0)
-                .filter(commit -> commit.last() <= request.lastWindow())
-                .orElse(null));
+        if (control.history().kept() == null) {
+            throw EngineException.unavailable("The coordinator has not worked out yet which windows have expired");
+        }
+        long from = Math.max(
+                Math.min(request.afterWindow(), control.published()) + 1,
+                control.history().firstKept());
+        return new CoordinatorCalls.MaybeCommit(
+                current.findCommit(control, from, commit -> commit.records() > 0)
+                        .filter(commit -> commit.last() <= request.lastWindow())
+                        .orElse(null),
+                control.history().kept());
     }
 
     private static Control recordThrough(long publishedWindow, Coordinator current) {
@@ -147,9 +154,5 @@ final class FrontDesk {
                         (control, _) -> cut.equals(control.cut()),
                         "The cut is not recorded yet");
         return new Request.Done();
-    }
-
-    private long oldestKept(Control control) {
-        return Math.max(0, control.published() - settings.keptWindows() + 1);
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
@@ -14,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param firstPage the first that is still stored
  * @param nextPage the first that is not written yet
  * @param committed the last pass that any commit holds, unless an earlier release made all of them
+ * @param kept what has not expired, unless an earlier release wrote the record
  */
 record History(
         long firstPage,
         long nextPage,
         List<Commit> recent,
-        @Nullable Version committed) {
-    static final History EMPTY = new History(0, 0, List.of(), null);
+        @Nullable Version committed,
+        @Nullable Kept kept) {
+    static final History EMPTY = new History(0, 0, List.of(), null, Kept.ALL);
 
     Optional<Commit> latest() {
         return recent.isEmpty() ? Optional.empty() : Optional.of(recent.getLast());
@@ -43,6 +46,15 @@ record History(
     History with(Commit commit, Version lastPass) {
         List<Commit> all = new ArrayList<>(recent);
         all.add(commit);
-        return new History(firstPage, nextPage, all, lastPass);
+        return new History(firstPage, nextPage, all, lastPass, kept);
+    }
+
+    /** Returns the first window that has not expired, as far as the record says. */
+    long firstKept() {
+        return kept == null ? 0 : kept.firstWindow();
+    }
+
+    History keeping(Kept next) {
+        return new History(firstPage, nextPage, recent, committed, next);
     }
 }

@@ -35,9 +35,9 @@ final class HistoryPages {
      * Deletes the pages that have expired, then writes those that are full, and returns the history that results. A page
      * holds only what is committed already, so whoever writes it, even a deposed coordinator, writes the same.
      */
-    History tidy(History stored, long oldestKeptWindow) {
+    History tidy(History stored) {
         long firstPage = stored.firstPage();
-        while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < oldestKeptWindow) {
+        while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < stored.firstKept()) {
             fibers.await(metadata.delete(key(firstPage)));
             cache.remove(firstPage++);
         }
@@ -49,7 +49,14 @@ final class HistoryPages {
             remember(nextPage++, page);
             recent = recent.subList(pageCommits, recent.size());
         }
-        return new History(firstPage, nextPage, List.copyOf(recent), stored.committed());
+        return new History(firstPage, nextPage, List.copyOf(recent), stored.committed(), stored.kept());
+    }
+
+    /** Returns the first window whose commit is still stored. */
+    long firstWindow(History history) {
+        return fibers.retry(() -> find(history, 0, _ -> true), _ -> {})
+                .map(Commit::first)
+                .orElse(0L);
     }
 
     /** Returns the first commit that passes a test, among those of the given window and later ones. */

@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.protocol.Commit;
@@ -99,6 +100,8 @@ final class RestoreDesk {
                         watermark.firstOpen() > commit.last()
                                 ? watermark
                                 : watermark.closedBelow(commit.last() + 1, commit.watermarkAt(), commit.closedAt()))
-                .withHistory(History.EMPTY.with(commit, Version.endOf(commit.last())));
+                .withHistory(History.EMPTY
+                        .with(commit, Version.endOf(commit.last()))
+                        .keeping(new Kept(commit.last(), commit.last() + 1)));
     }
 }

@@ -178,11 +178,16 @@ public final class InputLog implements AutoCloseable {
         return filler.page();
     }
 
+    /** Returns the first window whose input has not been forgotten. */
+    public long firstKept() {
+        return index.extents().expiredThrough() + 1;
+    }
+
     /** Forgets what has expired. Writes a checkpoint if that frees enough, or shortens a restore enough. */
     public void tidy() {
-        long expiredThrough = published() - node.settings().keptInputWindows();
-        index.expireThrough(expiredThrough);
+        index.expireThrough(Math.min(node.view().kept().firstInput(), published()) - 1);
         Extents extents = index.extents();
+        long expiredThrough = extents.expiredThrough();
         // This comes first, because on full disks nothing can be attached until it has made room.
         journal.collectGarbage();
         boolean movedVerdicts = decisions.tidyRecent();

@@ -3,6 +3,7 @@ package dev.windlass.engine.protocol;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.state.CarriedState;
@@ -62,14 +63,18 @@ public final class ClusterView {
         this.changed = new Signal(fibers);
         this.latestTime = new SteadyClock(fibers::now);
         this.plan = Plan.none(shape);
-        this.progress =
-                new Progress(0, settings.clock(), 0, CarriedState.NO_WINDOW, Version.EMPTY, 0, null, Voters.UNKNOWN);
+        this.progress = new Progress(
+                0, settings.clock(), 0, CarriedState.NO_WINDOW, Version.EMPTY, 0, null, Voters.UNKNOWN, Kept.ALL);
         this.followers = Followers.none(settings.partitions());
     }
 
     /** Takes in a directive, and tells whether it is the newest so far. The caller raises {@link #changed}. */
     public boolean hear(int sender, Directive directive) {
         learn(directive.progress().publication());
+        if (directive.progress().kept() == null) {
+            // Under a coordinator of 0.3.0, each node still goes by its own settings.
+            learn(Kept.by(settings, directive.progress().published()));
+        }
         if (directive.term() < term || (directive.term() == term && directive.sequence() <= sequence)) {
             return false;
         }
@@ -124,6 +129,16 @@ public final class ClusterView {
     /** Adds to the {@link #publication}, and returns it. Any thread may call this. */
     public Publication learn(Publication heard) {
         return publication.accumulateAndGet(heard, Publication::with);
+    }
+
+    /** Adds to what this node knows to have expired. Any thread may call this. */
+    public void learn(Kept heard) {
+        var _ = learn(new Publication(CarriedState.NO_WINDOW, 0, Voters.UNKNOWN, heard));
+    }
+
+    /** Returns what has not expired, as far as this node has heard. Any thread may call this. */
+    public Kept kept() {
+        return publication().kept();
     }
 
     /** Any thread may call this. */

@@ -2,12 +2,14 @@ package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.EngineSettings;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The publication of one window with input, or of a run of empty ones.
  *
  * @param watermarkAt when a client's call or a new cluster's start closed them, or {@link #BY_WALL_CLOCK}
  * @param retryWaitMillis for how long before their close they waited for nothing but clients' retries
+ * @param graceMillis the grace that held for them, unless a release before 0.4.0 published them
  */
 public record Commit(
         long first,
@@ -18,14 +20,18 @@ public record Commit(
         long watermarkAt,
         long closedAt,
         long publishedAt,
-        long retryWaitMillis) {
+        long retryWaitMillis,
+        @Nullable Long graceMillis) {
     public static final long BY_WALL_CLOCK = Long.MIN_VALUE;
 
     /** Returns when one of its windows was due to close, from which its lag counts. */
     public long dueAt(long window, EngineSettings settings) {
-        return watermarkAt == BY_WALL_CLOCK
-                ? settings.startOf(window + 1) + settings.grace().toMillis()
-                : watermarkAt;
+        if (watermarkAt != BY_WALL_CLOCK) {
+            return watermarkAt;
+        }
+        long grace = graceMillis == null ? settings.grace().toMillis() : graceMillis;
+        // The grace may have been raised since they closed.
+        return settings.startOf(window + 1) + Math.min(grace, Math.max(0, closedAt - settings.startOf(last + 1)));
     }
 
     /** The published value of an aggregate. */

@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.wire.Request;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public final class CoordinatorCalls {
     public record ReadNextWithInput(long afterWindow, long lastWindow) implements Request<MaybeCommit> {}
 
     /** A commit, or none. */
-    public record MaybeCommit(@Nullable Commit commit) {}
+    public record MaybeCommit(@Nullable Commit commit, Kept kept) {}
 
     public record ReadStatus() implements Request<ClusterStatus> {}
 

@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.state.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastPass the last that any of their commits holds
  * @param passes how many passes the next window has had
  * @param origin the backup that the cluster starts from, if any
+ * @param kept what has not expired, unless the coordinator is of a release that does not record it
  */
 public record Progress(
         long epoch,
@@ -22,9 +24,10 @@ public record Progress(
         Version lastPass,
         int passes,
         @Nullable Origin origin,
-        Voters voters) {
+        Voters voters,
+        @Nullable Kept kept) {
     public Publication publication() {
-        return new Publication(published, epoch, voters);
+        return new Publication(published, epoch, voters, kept == null ? Kept.ALL : kept);
     }
 
     public boolean isRestoring() {

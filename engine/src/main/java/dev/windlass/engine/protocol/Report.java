@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.health.Timings;
 import dev.windlass.engine.platform.Ledgers;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaving whether its process is about to end, and wants to hand its partitions over first
  * @param trouble why a partition cannot use its journals, or nothing
  * @param release names the program that it runs, for operators
+ * @param kept what its partitions have not forgotten
  */
 public record Report(
         long incarnation,
@@ -44,7 +46,8 @@ public record Report(
         boolean leaving,
         Timings timings,
         String trouble,
-        String release)
+        String release,
+        Kept kept)
         implements Message {
 
     /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */

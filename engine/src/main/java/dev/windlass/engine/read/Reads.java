@@ -6,6 +6,7 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.protocol.ClusterView;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** Reads published windows, through whichever nodes hold them. Its methods are for fibers, unless they say otherwise. */
 public final class Reads {
@@ -56,6 +58,11 @@ public final class Reads {
         return latest.find().thenApply(Publication::window);
     }
 
+    /** Any thread may call this. */
+    public Kept kept() {
+        return view.kept();
+    }
+
     public WindowSummary summary(long window, long waitMillis) {
         view.changed().await(() -> view.publication().window() >= window, waitMillis);
         return summarize(window, commit(window));
@@ -64,8 +71,9 @@ public final class Reads {
     public Optional<WindowSummary> nextWithInput(long afterWindow) {
         var request = new CoordinatorCalls.ReadNextWithInput(
                 afterWindow, node.fibers().await(latestWindow()));
-        return Optional.ofNullable(node.router().callCoordinator(request).commit())
-                .map(commit -> summarize(commit.last(), commit));
+        CoordinatorCalls.MaybeCommit found = node.router().callCoordinator(request);
+        view.learn(found.kept());
+        return Optional.ofNullable(found.commit()).map(commit -> summarize(commit.last(), commit));
     }
 
     /**
@@ -88,7 +96,7 @@ public final class Reads {
     public <T> CompletableFuture<T> readAsync(
             OptionalLong named, Function<PublishedWindow, CompletableFuture<T>> read) {
         if (named.isPresent()) {
-            return readable(named.getAsLong(), node.settings().keptWindows())
+            return readable(named.getAsLong(), Kept::firstWindow)
                     .thenCompose(epoch -> read.apply(routed(named.getAsLong(), epoch)));
         }
         Publication known = view.publication();
@@ -114,8 +122,7 @@ public final class Reads {
 
     /** This and the window's methods are for threads that are not fibers. */
     public PublishedWindow open(long window) {
-        return routed(
-                window, node.fibers().join(readable(window, node.settings().keptWindows())));
+        return routed(window, node.fibers().join(readable(window, Kept::firstWindow)));
     }
 
     private PublishedWindow routed(Publication latestOne) {
@@ -170,18 +177,37 @@ public final class Reads {
     public void readInput(long window, Consumer<Rows> consumer) {
         InputReader reader = new InputReader(node, window);
         Supplier<List<Rows>> round = () -> {
-            requireOwnersReadable(window, node.settings().keptInputWindows());
+            requireOwnersReadable(window, Kept::firstInput);
             return reader.next();
         };
         boolean bulk = CallMemory.current().filter(CallMemory::isExport).isPresent();
+        long missing = node.fibers().enter(() -> knownRecords(window));
         while (reader.hasNext()) {
-            node.fibers().enter(bulk ? () -> pace.fetch(round) : round).forEach(consumer);
+            List<Rows> batches = node.fibers().enter(bulk ? () -> pace.fetch(round) : round);
+            missing -= batches.stream().mapToLong(Rows::size).sum();
+            if (missing > 0 && !reader.hasNext()) {
+                // Releases before 0.4.0 could delete a partition's input and then lose track of that.
+                throw EngineException.noLongerKept(window);
+            }
+            batches.forEach(consumer);
+        }
+    }
+
+    /** Returns how many records a window has, or 0 if its input has outlasted its commit. */
+    private long knownRecords(long window) {
+        try {
+            return commit(window).records();
+        } catch (EngineException e) {
+            if (e.reason() != EngineException.Reason.NO_LONGER_KEPT) {
+                throw e;
+            }
+            return 0;
         }
     }
 
     /** For what only owners answer. Returns once this node has a plan at least as new as the commit of a window that may be read. */
-    public void requireOwnersReadable(long window, long keptWindows) {
-        long epoch = node.fibers().await(readable(window, keptWindows));
+    public void requireOwnersReadable(long window, ToLongFunction<Kept> first) {
+        long epoch = node.fibers().await(readable(window, first));
         if (!view.changed().await(() -> view.plan().epoch() >= epoch, Router.RESEND_MILLIS)) {
             throw EngineException.unavailable("This node has not heard of the plan of window " + window + " yet");
         }
@@ -207,20 +233,20 @@ public final class Reads {
     }
 
     public Commit commit(long window) {
-        var _ = node.fibers().await(readable(window, node.settings().keptWindows()));
+        var _ = node.fibers().await(readable(window, Kept::firstWindow));
         return view.commitOf(window)
                 .orElseGet(() -> node.router().callCoordinator(new CoordinatorCalls.ReadCommit(window)));
     }
 
     /** Makes sure that a window may be shown, and returns an epoch by which it was published. Any thread may call this. */
-    private CompletableFuture<Long> readable(long window, long keptWindows) {
+    private CompletableFuture<Long> readable(long window, ToLongFunction<Kept> first) {
         Publication shown = latest.shown();
         return (window <= shown.window() ? CompletableFuture.completedFuture(shown) : latest.find())
                 .thenApply(found -> {
                     if (window < 0 || window > found.window()) {
                         throw EngineException.notPublished(window);
                     }
-                    if (window <= view.publication().window() - keptWindows) {
+                    if (window < first.applyAsLong(view.kept())) {
                         throw EngineException.noLongerKept(window);
                     }
                     return found.epoch();

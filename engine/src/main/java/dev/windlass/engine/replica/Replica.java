@@ -149,7 +149,7 @@ public final class Replica {
     /** Notes that the state in memory holds exactly what is committed, and frees what it no longer needs in memory. */
     public void settle(Committed committed) {
         MemoryCopy copy = proven();
-        long horizon = committed.published() - node.settings().keptWindows();
+        long horizon = Math.min(node.view().kept().firstWindow(), committed.published()) - 1;
         copy.extents().expireThrough(horizon);
         copy.notePublished(committed);
         fibers.compute(1, () -> {

@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.fiber.Permits;
@@ -128,6 +129,10 @@ final class OwnedPartitions {
                 .filter(trouble -> !trouble.isEmpty())
                 .findFirst()
                 .orElse("");
+    }
+
+    Kept kept() {
+        return partitions.values().stream().map(Partition::kept).reduce(Kept.ALL, Kept::and);
     }
 
     Report.Input reportInput() {

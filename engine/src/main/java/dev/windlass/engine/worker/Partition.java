@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
@@ -89,6 +90,11 @@ final class Partition {
     /** Tells whether the state has met a damaged local file, and so has to be restored again. */
     boolean isDamaged() {
         return state.log != null && state.log.state().damage().isDone();
+    }
+
+    /** Returns what its restored sides have not forgotten. */
+    Kept kept() {
+        return new Kept(state.log == null ? 0 : state.log.firstKept(), input.log == null ? 0 : input.log.firstKept());
     }
 
     boolean isAccepting() {

@@ -106,6 +106,11 @@ final class StateLog {
         return state;
     }
 
+    /** Returns the first window that has not been forgotten. */
+    long firstKept() {
+        return copy.extents().expiredThrough() + 1;
+    }
+
     PassMarks marks() {
         return copy.marks();
     }

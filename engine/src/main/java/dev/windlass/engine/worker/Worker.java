@@ -191,6 +191,7 @@ public final class Worker {
                 leaving,
                 watcher.timings(),
                 partitions.trouble(),
-                node.platform().release());
+                node.platform().release(),
+                partitions.kept());
     }
 }

@@ -38,6 +38,9 @@ public record Description(
         List<String> savedWatchlists) {
     public static final int FORMAT = 3;
 
+    /** The stored form has it once, and not again in the commit. */
+    private static final String GRACE = "grace_millis";
+
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
@@ -66,6 +69,7 @@ public record Description(
                 tree.withArrayProperty("deny_prefixes");
                 tree.withArrayProperty("saved_watchlists");
             }
+            tree.withObjectProperty("commit").set(GRACE, tree.required(GRACE));
             return MAPPER.treeToValue(tree, Description.class);
         } catch (JacksonException e) {
             throw new IllegalArgumentException("The backup's description is damaged: " + e.getOriginalMessage(), e);
@@ -73,7 +77,9 @@ public record Description(
     }
 
     public byte[] toJson() {
-        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+        JsonNode tree = MAPPER.valueToTree(this);
+        tree.withObjectProperty("commit").remove(GRACE);
+        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(tree);
     }
 
     public Head head() {

@@ -112,13 +112,6 @@ public final class Backend {
         return backups != null && backups().isRestoring();
     }
 
-    /** Returns the oldest window that can be read. A restored cluster has none from before its backup. */
-    long oldestKept(long latest) {
-        return Math.max(
-                latest - settings.keptWindows() + 1,
-                backups == null ? 0 : backups().firstWindow());
-    }
-
     Resizer resizer() {
         return onceStarted(resizer);
     }

@@ -47,7 +47,7 @@ record Events(Backend backend, Windows windows) {
 
     /** The reader has fallen behind, or the watermark has jumped, by more windows than are kept. */
     private long sendGap(long from, EventStream events) throws IOException {
-        long to = Math.max(from, backend.oldestKept(backend.latestWindow()) - 1);
+        long to = Math.max(from, backend.engine().kept().firstWindow() - 1);
         events.gap(from, to);
         return to + 1;
     }

@@ -35,7 +35,7 @@ final class Hubs {
         int limit = call.parameter("limit", Numbers.between(1, MAX_LIMIT)).orElse(DEFAULT_LIMIT);
         long window = backend.windowInPath(call);
         long links = backend.engine().summary(window, Duration.ZERO).records();
-        if (window <= backend.latestWindow() - backend.settings().keptInputWindows()) {
+        if (window < backend.engine().kept().firstInput()) {
             throw EngineException.noLongerKept(window);
         }
         reply.json(new Busiest(

@@ -90,7 +90,7 @@ final class WatchEvents {
         long publishedBefore = latest();
         Optional<Long> withInput = backend.engine().nextWithInput(from - 1).map(WindowSummary::window);
         // Read after the search, which passes over expired windows without a word.
-        long oldestKept = backend.oldestKept(latest());
+        long oldestKept = backend.engine().kept().firstWindow();
         if (withInput.isEmpty() && (oldestKept <= 0 || from > oldestKept)) {
             requireList();
             return awaitNext(Math.max(from, publishedBefore + 1), events);

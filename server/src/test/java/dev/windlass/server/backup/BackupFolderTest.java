@@ -35,7 +35,7 @@ class BackupFolderTest {
             new TreeMap<>(),
             5_000,
             new Shape(2, 60_000, 3, List.of("log[1]")),
-            new Commit(9, 9, 1, 1, List.of(), 0, 0, 0, 0),
+            new Commit(9, 9, 1, 1, List.of(), 0, 0, 0, 0, 5_000L),
             List.of(),
             List.of(),
             List.of(),

@@ -8,6 +8,7 @@ import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineException.Reason;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.WindowSummary;
@@ -113,6 +114,11 @@ final class MemoryEngine implements Engine {
         long records = inputOf(window).stream().mapToLong(Rows::size).sum();
         return new WindowSummary(
                 window, settings.startOf(window), settings.startOf(window + 1), records, 0, 1, 2, 3, 0);
+    }
+
+    @Override
+    public synchronized Kept kept() {
+        return Kept.by(settings, firstOpen - 1);
     }
 
     @Override

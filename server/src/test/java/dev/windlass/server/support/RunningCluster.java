@@ -34,9 +34,9 @@ public record RunningCluster(Launch launch, Path directory, int port, Login logi
         return start(environment, directory, port, List.of("--nodes", nodes, "--port", port), List.of(options));
     }
 
-    /** Starts a stopped cluster again, naming nothing but its directory. */
-    public RunningCluster resume() throws IOException {
-        return start(Map.of(), directory, port, List.of(), List.of());
+    /** Starts a stopped cluster again, naming nothing but its directory and the options that change. */
+    public RunningCluster resume(String... options) throws IOException {
+        return start(Map.of(), directory, port, List.of(), List.of(options));
     }
 
     public Caller node(int id) {

@@ -113,6 +113,21 @@ class ClockJumpTest {
         });
     }
 
+    @Test
+    void aStartOfAllNodesWithTheirClocksAheadExpiresNothing() {
+        run(3, () -> {
+            long first = s.cluster.settings().windowOf(s.clients.watermark().now());
+            assertThatARecordOfNowIsAccepted();
+
+            restartWithClockErrors(TWO_DAYS_MILLIS);
+
+            assertThat(s.cluster.engine(0).status().published()).isGreaterThan(first + s.keptWindows);
+            assertThat(s.cluster.nodes())
+                    .allMatch(node -> s.cluster.engine(node).kept().firstInput() <= first);
+            s.clients.readWhole(first);
+        });
+    }
+
     private void restartWithClockErrors(long millis) {
         s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
         setClockErrors(millis);
