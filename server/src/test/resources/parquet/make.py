@@ -28,3 +28,9 @@ write("floats", {"src": [1.0, 2.0], "dst": [2, 3]})
 write("unsigned", {"src": pa.array([2**64 - 1], pa.uint64()), "dst": pa.array([2**32 - 1], pa.uint32())})
 duckdb.sql("""copy (select uuid '123e4567-e89b-12d3-a456-426614174000' as src, 7::decimal(9, 0) as dst, date '2023-11-14' as date,
               time '22:13:20' as time, 'card' as kind) to 'duckdb.parquet'""")
+ends = [{"id": 1, "bank": "a"}, {"id": 2, "bank": "b"}, {"id": 3, "bank": "a"}]
+write("nested-ends", {"payment": ["p1", "p2", "p3"], "from": ends, "to": ends[::-1], "currency": ["EUR"] * 3})
+pq.write_table(pa.table([SRC, pa.array([decimal.Decimal(10 * n) for n in SRC], pa.decimal128(38, 9)), DST, SRC, SRC],
+                        names=["", "src", "dst", "n", "n"]), "odd-columns.parquet", store_schema=False)
+write("documents", {"src": range(100), "dst": range(1, 101), "payload": [str(n) + "x" * 50_000 for n in range(100)]},
+      compression="zstd")

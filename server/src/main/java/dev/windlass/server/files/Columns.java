@@ -22,6 +22,7 @@ final class Columns {
 
     private static final int THIRD = 2;
     private static final int FOURTH = 3;
+    private static final int MOST_SHOWN = 30;
 
     private final List<String> names;
     private final Sample body;
@@ -39,12 +40,20 @@ final class Columns {
                 ? body.rows().stream().mapToInt(Line::width).max().orElse(0)
                 : names.size();
         takeGiven(Role.TIME, options.time);
+        takeGiven(Role.TIME_OF_DAY, options.timeOfDay);
+        takeGiven(Role.OP, options.op);
     }
 
-    /** Finds only the time, for a job whose other columns go by their own names. */
-    static Columns ofTime(Layout layout) {
+    /** Finds only the time and the mark of deletions, for a job whose other columns go by their own names. */
+    static Columns ofTime(Layout layout, List<String> own) {
         Columns columns = new Columns(layout, Timing.OPTIONAL);
         columns.takeOnly(Role.TIME, Role.columnsNamed(Role.TIME.word(), layout.names()));
+        // A job that has such a column decides for itself what it means.
+        columns.takeOnly(
+                Role.OP,
+                Role.OP.columnsIn(layout.names()).stream()
+                        .filter(op -> !own.contains(layout.names().get(op)))
+                        .toList());
         columns.requireTime();
         return columns;
     }
@@ -56,16 +65,18 @@ final class Columns {
         takeGiven(Role.DST, options.dst);
         takeGiven(Role.KIND, options.kind);
         takeGiven(Role.WEIGHT, weighted ? options.weight : FileOptions.NO_COLUMN);
-        if (options.time == null) {
-            free(this::holdsTimesOfDay).stream().findFirst().ifPresent(column -> chosen.put(Role.TIME_OF_DAY, column));
-        }
-        Stream.of(Role.values()).forEach(role -> takeOnly(role, role.columnsIn(names)));
-        takeOnly(Role.TIME, free(this::holdsDates));
+        List<Integer> clocks = free(column -> body.mostly(column, Dates::looksLikeTimeOfDay));
+        List<String> timeNames = IntStream.range(0, names.size())
+                .mapToObj(column -> clocks.contains(column) || chosen.containsValue(column) ? "" : names.get(column))
+                .toList();
+        takeOnly(Role.TIME, Role.TIME.columnsIn(timeNames));
+        Stream.of(Role.KIND, Role.WEIGHT, Role.OP).forEach(role -> takeOnly(role, role.columnsIn(names)));
+        takeOnly(Role.TIME, free(column -> holdsDates(column) && !isNeverTheTime(column)));
         boolean needsTime = timing == Timing.REQUIRED || options.timeScale != null;
         if (names.isEmpty() && needsTime && free(this::holdsNumbers).size() == 1) {
             takeOnly(Role.TIME, free(this::holdsNumbers));
         }
-        findAccounts();
+        new AccountColumns(this, layout, timing).choose();
         if (names.isEmpty()) {
             // Under an unknown name, by contrast, a large number is as likely a card or an amount as a time.
             takeOnly(Role.TIME, free(this::holdsUnixTimes));
@@ -74,6 +85,13 @@ final class Columns {
             if (needsTime || timing == Timing.EXPECTED) {
                 takeOnly(Role.TIME, free(column -> column < body.usualWidth() && holdsNumbers(column)));
             }
+        }
+        if (of(Role.TIME) != NONE) {
+            joinTimeParts(layout);
+        } else if (timing.isForAJob() && options.time == null && clocks.stream().anyMatch(this::isNamedAsTime)) {
+            throw noTime();
+        }
+        if (names.isEmpty()) {
             takeOnly(Role.KIND, free(column -> column == FOURTH && of(Role.TIME) == THIRD && !holdsNumbers(column)));
         }
         if (!chosen.containsKey(Role.WEIGHT) && !free(this::holdsNumbers).isEmpty()) {
@@ -82,13 +100,43 @@ final class Columns {
         requireTime();
     }
 
-    /** An option about times must not be ignored, nor a time of day that lacks its date. */
-    private void requireTime() {
-        boolean meant = options.time == null && (options.timeScale != null || options.dateOrder != null);
-        boolean lacksDate = of(Role.TIME_OF_DAY) != NONE && timing.isForAJob();
-        if (of(Role.TIME) == NONE && (meant || lacksDate || timing == Timing.REQUIRED)) {
-            throw failure("found no column of times. Name it with --time");
+    private void joinTimeParts(Layout layout) {
+        try {
+            new TimeParts(this, layout).join();
+        } catch (CommandFailure unclear) {
+            if (timing != Timing.UNIMPORTANT) {
+                throw unclear;
+            }
         }
+    }
+
+    private boolean isNamedAsTime(int column) {
+        return Role.TIME.isCalled(nameOf(column));
+    }
+
+    private boolean isNeverTheTime(int column) {
+        return Role.plain(nameOf(column)).matches(".*(dob|birth|born|expir|opened|signup|since).*");
+    }
+
+    /** An option about times must not be ignored. */
+    private void requireTime() {
+        boolean meant = options.time == null
+                && (options.timeScale != null || options.dateOrder != null || of(Role.TIME_OF_DAY) != NONE);
+        if (of(Role.TIME) == NONE && (meant || timing == Timing.REQUIRED)) {
+            throw noTime();
+        }
+    }
+
+    private CommandFailure noTime() {
+        return failure("found no column of times. Name it with --time");
+    }
+
+    int available() {
+        return available;
+    }
+
+    void take(Role role, int column) {
+        chosen.put(role, column);
     }
 
     /** Returns a role's column, counted from 0, or {@link #NONE}. */
@@ -106,7 +154,7 @@ final class Columns {
         return nameOf(of(role));
     }
 
-    private String nameOf(int column) {
+    String nameOf(int column) {
         return column == NONE || names.isEmpty() ? "" : names.get(column);
     }
 
@@ -114,14 +162,6 @@ final class Columns {
     int width() {
         int used = chosen.values().stream().mapToInt(column -> column + 1).max().orElse(0);
         return Math.max(Math.max(used, names.size()), body.usualWidth());
-    }
-
-    /** Tells whether the file gives reason to doubt that both ends are one kind of id, and the user has not said. */
-    boolean mayHoldTwoKinds() {
-        if (!(options.srcPrefix + options.dstPrefix).isEmpty() || (options.src != null && options.dst != null)) {
-            return false;
-        }
-        return body.commentsMention("bip|bipartite|two-mode") || !Role.areOneKind(nameOf(Role.SRC), nameOf(Role.DST));
     }
 
     /** Tells whether the columns are called as in the HTTP interface, which defines what they hold. */
@@ -134,8 +174,12 @@ final class Columns {
         return role.word() + " in " + describe(of(role));
     }
 
-    private String describe(int column) {
+    String describe(int column) {
         return names.isEmpty() ? "column " + (column + 1) : Excerpts.quote(names.get(column));
+    }
+
+    String describe(List<Integer> some) {
+        return some.stream().limit(MOST_SHOWN).map(this::describe).collect(joining(" or "));
     }
 
     private void takeGiven(Role role, @Nullable String given) {
@@ -150,104 +194,41 @@ final class Columns {
                 given.matches("[0-9]{1,9}") ? List.of(Integer.parseInt(given) - 1) : Role.columnsNamed(given, names);
         int column = alike.size() == 1 ? alike.getFirst() : names.indexOf(given);
         if (column < 0 || column >= available) {
-            throw failure("--%s %s is not a column".formatted(role.word(), Excerpts.quote(given)));
+            throw failure("%s %s is not a column".formatted(role.option(), Excerpts.quote(given)));
         }
         if (chosen.containsValue(column)) {
-            throw failure("--%s names %s, which is already taken".formatted(role.word(), describe(column)));
+            throw failure("%s names %s, which is already taken".formatted(role.option(), describe(column)));
         }
         chosen.put(role, column);
     }
 
     /** Gives a role that has no column yet the one candidate, and refuses a choice that changes the result. */
-    private void takeOnly(Role role, List<Integer> candidates) {
+    void takeOnly(Role role, List<Integer> candidates) {
         List<Integer> left = free(candidates::contains);
         if (chosen.containsKey(role) || left.isEmpty()) {
             return;
         }
         boolean changesResult = timing != Timing.UNIMPORTANT || (role != Role.TIME && role != Role.KIND);
         if (left.size() > 1 && changesResult) {
-            throw new CommandFailure("the %1$s could be in %2$s. Choose one with --%1$s"
-                    .formatted(role.word(), left.stream().map(this::describe).collect(joining(" or "))));
+            throw new CommandFailure(
+                    "the %1$s could be in %2$s. Choose one with --%1$s".formatted(role.word(), describe(left)));
         }
         chosen.put(role, left.getFirst());
     }
 
-    private void findAccounts() {
-        List<Role> missing =
-                Stream.of(Role.SRC, Role.DST).filter(role -> of(role) == NONE).toList();
-        List<Integer> candidates = free(Role.accountColumnsIn(names)::contains);
-        if (candidates.size() != missing.size()) {
-            // A column named for another role, such as a weight that is not wanted, holds no accounts.
-            candidates = free(column -> !holdsDates(column) && !Role.isAnyCalled(nameOf(column)));
-        }
-        boolean firstTwo = missing.size() == 2
-                && candidates.size() > 2
-                && (names.isEmpty() ? holdAccounts(candidates.get(0), candidates.get(1)) : startsWithPair(candidates));
-        if (!missing.isEmpty() && candidates.size() != missing.size() && !firstTwo) {
-            throw failure(
-                    available < 2
-                            ? "it has 1 column, and a link needs 2. See --separator"
-                            : "cannot tell which two columns hold the accounts. Name them with --src and --dst");
-        }
-        for (int i = 0; i < missing.size(); i++) {
-            chosen.put(missing.get(i), candidates.get(i));
-        }
-    }
-
-    /** Names that go on counting, as V1,V2,V3 do, say nothing about their columns. */
-    private boolean startsWithPair(List<Integer> columns) {
-        List<String> first = columns.stream().map(names::get).toList();
-        return Role.areOneKind(first.get(0), first.get(1)) && !Role.areOneKind(first.get(1), first.get(2));
-    }
-
-    /** With no header the accounts come first, but only if the column after them cannot hold accounts just as well. */
-    private boolean holdAccounts(int first, int second) {
-        int third = second + 1;
-        boolean timeFirst = holdsUnixTimes(first) || holdsUnixTimes(second);
-        if (chosen.containsValue(third) || (holdsUnixTimes(third) && !timeFirst)) {
-            return true;
-        }
-        boolean fractions = body.values(third).stream().anyMatch(value -> value.matches("-?[0-9]*[.,]0*[1-9][0-9]*"));
-        boolean weightsExpected = timing.isForAJob() || body.commentsMention("a?sym|(pos|multi)?weighted");
-        boolean weights = weightsExpected && holdsNumbers(third) && !timeFirst;
-        if (body.rows().stream().map(Line::length).distinct().count() > 1 && !(fractions && weights)) {
-            throw failure("its rows differ in length, as an adjacency list's do. Write one link on each line, add"
-                    + " --skip-lines N to leave out a title, or name the accounts' columns with --src and --dst");
-        }
-        // The ends of links share their ids, as a time, a row's number or a relation does with neither.
-        boolean shareIds =
-                body.shared(first, second) > 2 * Math.max(body.shared(first, third), body.shared(second, third));
-        return fractions || weights || (shareIds && !numbersTheRows(first, second));
-    }
-
-    /** Tells whether a column counts up by one, other than as the ids along a chain do. */
-    private boolean numbersTheRows(int column, int next) {
-        List<String> values = body.values(column);
-        return body.shared(next, next) < values.size()
-                && Stream.of(0, 1)
-                        .anyMatch(start -> IntStream.range(0, values.size())
-                                .allMatch(row -> values.get(row).equals(Integer.toString(start + row))));
-    }
-
-    private boolean holdsNumbers(int column) {
+    boolean holdsNumbers(int column) {
         return body.mostly(column, Sample::isNumber);
     }
 
-    private boolean holdsDates(int column) {
+    boolean holdsDates(int column) {
         return body.mostly(column, Dates::looksLikeDate);
     }
 
-    /** A duration looks the same, so the column must also be named as a time, or follow the date. */
-    private boolean holdsTimesOfDay(int column) {
-        return body.mostly(column, Dates::looksLikeTimeOfDay)
-                && (holdsDates(column - 1) || Role.TIME.isCalled(nameOf(column)));
-    }
-
-    private boolean holdsUnixTimes(int column) {
+    boolean holdsUnixTimes(int column) {
         return body.mostly(column, TimeScale::looksLikeUnixTime);
     }
 
-    private List<Integer> free(IntPredicate test) {
+    List<Integer> free(IntPredicate test) {
         return IntStream.range(0, available)
                 .filter(column -> !chosen.containsValue(column) && test.test(column))
                 .boxed()
@@ -257,7 +238,7 @@ final class Columns {
     /** Adds what there is to choose from. */
     CommandFailure failure(String problem) {
         List<String> shown = names.isEmpty() ? body.rows().getFirst().cells() : names;
-        String cells = shown.stream().limit(30).map(Excerpts::quote).collect(joining(", "));
+        String cells = shown.stream().limit(MOST_SHOWN).map(Excerpts::quote).collect(joining(", "));
         return new CommandFailure(problem + (names.isEmpty() ? ". The first row is " : ". The columns are ") + cells);
     }
 }

@@ -10,9 +10,10 @@ import dev.windlass.server.text.IsoTimes;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -21,8 +22,10 @@ import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Reads times that are dates, each with or without a time of day and an offset. */
@@ -34,30 +37,104 @@ final class Dates {
         YMD
     }
 
-    private static final Pattern DATE = Pattern.compile("(\\d{4}[-/]\\d\\d?[-/]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}"
-            + "|\\d\\d?(/\\d\\d?/|[- ][A-Za-z]{3,9}[- ])(\\d\\d){1,2}|[A-Za-z]{3,9} \\d\\d?,? \\d{4})([T ,].*)?");
-    private static final Pattern ANY_ORDER = Pattern.compile("([0-9]{1,2})[-/]([0-9]{1,2})[-/]([0-9]{2,4}).*");
-    private static final Pattern TIME_OF_DAY =
-            Pattern.compile("(?i)[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]+)?)?( ?[AP]M)?");
-    private static final Pattern DIGITS_ONLY =
-            Pattern.compile("(19|20)[0-9]{2}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])([0-9]{6})?");
+    private static final Pattern DATE = Pattern.compile(
+            "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}"
+                    + "|\\d\\d?(/\\d\\d?/|[- ][A-Za-z]{3,9}[- ])(\\d\\d){1,2}|[A-Za-z]{3,9} \\d\\d?,? \\d{4}|\\d{8}(?=T\\d\\d))([T ,].*)?");
+    private static final Pattern ANY_ORDER = Pattern.compile("([0-9]{1,2})([-/.])([0-9]{1,2})\\2([0-9]{2,4}).*");
+    private static final String CLOCK = "[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]+)?)?( ?[AaPp][Mm]\\b)?";
+    private static final Pattern TIME_OF_DAY = Pattern.compile(CLOCK + "( ?(Z|UTC|[-+][0-9]{2}(:?[0-9]{2})?))?");
+    private static final Pattern CLOCK_IN_DATE = Pattern.compile("(?<![-+0-9])" + CLOCK);
+    private static final Pattern MIDNIGHT = Pattern.compile("0?0:00(:00(\\.0+)?)?|12:00(:00(\\.0+)?)? ?[Aa][Mm]");
+    private static final Pattern ZONE_NAME = Pattern.compile("(.*[0-9Mm]) ([A-Za-z]+/[-+/\\w]+|[A-Z]{2,4}T)");
+
+    private static final String YEAR_DIGITS = "(19|20)[0-9]{2}";
+    private static final String MONTH = "(0[1-9]|1[0-2])";
+    private static final String DAY = "(0[1-9]|[12][0-9]|3[01])";
+    private static final String HOUR = "([01][0-9]|2[0-3])";
+    private static final Pattern DIGITS_ONLY = Pattern.compile(YEAR_DIGITS + MONTH + DAY + "([0-9]{6})?");
+
+    /** Dates of digits that are also common as counts from 1970, and so need to be confirmed. */
+    private static final Pattern DOUBTFUL_DIGITS = Pattern.compile(YEAR_DIGITS + MONTH + DAY + HOUR
+            + "([0-5][0-9]([0-5][0-9]{4})?)?|(" + DAY + MONTH + "|" + MONTH + DAY + ")(199|20[0-6])[0-9]");
+
+    private static final Pattern SIX_DIGITS =
+            Pattern.compile("[0-9]{2}" + MONTH + DAY + "|(" + DAY + MONTH + "|" + MONTH + DAY + ")[0-9]{2}");
 
     private final @Nullable Order order;
+
+    /** Dates with dots have the day first, unless they show otherwise or the user says so. */
+    private final @Nullable Order orderOfDots;
+
     private final DateTimeFormatter format;
     private final ZoneId zone;
 
     Dates(List<String> values, FileOptions options) {
-        zone = options.zone;
-        order = options.dateOrder != null ? options.dateOrder : orderOf(values);
-        format = format(order);
+        zone = options.zoneOrUtc();
+        List<Matcher> dates =
+                values.stream().map(ANY_ORDER::matcher).filter(Matcher::matches).toList();
+        order = options.dateOrder != null ? options.dateOrder : orderOf(dates);
+        boolean yearMayBeFirst =
+                dates.stream().allMatch(date -> date.group(4).length() == 2) && distinct(dates, 1) < distinct(dates, 4);
+        orderOfDots = order != null || yearMayBeFirst ? order : Order.DMY;
+        format = format(order, orderOfDots);
     }
 
     static boolean looksLikeDate(String value) {
         return DATE.matcher(value).matches();
     }
 
+    /** Also takes the forms that an id could have too. */
+    static boolean looksLikeAnyDate(String value) {
+        return looksLikeDate(value)
+                || looksLikeDigitsOfDate(value)
+                || ANY_ORDER.matcher(value).matches();
+    }
+
+    /** Tells whether a value is a date with no time of day, or at midnight, as databases and data frames write dates. */
+    static boolean looksLikeWholeDay(String value) {
+        if (Sample.isNumber(value)) {
+            return looksLikeDigitsOfDate(value) ? value.matches(".{8}0*") : TimeScale.looksLikeWholeDays(value);
+        }
+        String clock = clockOf(value);
+        return looksLikeAnyDate(value)
+                && (clock.isEmpty() || MIDNIGHT.matcher(clock).matches());
+    }
+
+    static boolean isOnTheHour(String value) {
+        return clockOf(value).matches("[0-9]+:[03]0(:00(\\.0+)?)?");
+    }
+
+    /** Returns a date's time of day as it is written, or nothing. */
+    static String clockOf(String value) {
+        Matcher clock = CLOCK_IN_DATE.matcher(DateSpellings.usual(value));
+        return clock.find() ? clock.group() : "";
+    }
+
+    static boolean hasZone(String value) {
+        String text = DateSpellings.usual(value);
+        Matcher clock = CLOCK_IN_DATE.matcher(text);
+        return clock.find() && clock.end() < text.length();
+    }
+
+    /** Puts a time of day after a date, or in the place of its midnight. */
+    static String withTimeOfDay(String date, String timeOfDay) {
+        String text = DateSpellings.usual(date);
+        Matcher clock = CLOCK_IN_DATE.matcher(text);
+        if (!clock.find()) {
+            return text.replaceFirst("^([0-9]{8})0+$", "$1") + " " + timeOfDay;
+        }
+        if (!MIDNIGHT.matcher(clock.group()).matches()) {
+            throw new IllegalArgumentException("the date " + Excerpts.quote(date) + " has a time of day of its own");
+        }
+        return text.substring(0, clock.start()) + timeOfDay + (hasZone(timeOfDay) ? "" : text.substring(clock.end()));
+    }
+
     static boolean looksLikeTimeOfDay(String value) {
-        return TIME_OF_DAY.matcher(value).matches();
+        return TIME_OF_DAY.matcher(value.replace('\u202f', ' ')).matches();
+    }
+
+    static boolean looksLikeDigitsOfClock(String value) {
+        return value.matches("[0-9]{1,6}");
     }
 
     /** Tells whether a number could be a date such as 20240131, perhaps with six digits for the time of day. */
@@ -65,17 +142,28 @@ final class Dates {
         return DIGITS_ONLY.matcher(value).matches();
     }
 
-    /** Returns the order that the values prove, if there is one. */
-    private static @Nullable Order orderOf(List<String> values) {
-        List<Matcher> dates =
-                values.stream().map(ANY_ORDER::matcher).filter(Matcher::matches).toList();
-        boolean monthFirst = dates.stream().anyMatch(date -> Integer.parseInt(date.group(2)) > 12);
-        if (monthFirst == dates.stream().anyMatch(date -> Integer.parseInt(date.group(1)) > 12)) {
+    /** Tells whether a number could be a date such as 2024013113 or 31012024. */
+    static boolean couldBeDigitsOfDate(String value) {
+        return DOUBTFUL_DIGITS.matcher(value).matches();
+    }
+
+    static boolean couldBeShortDigitsOfDate(String value) {
+        return SIX_DIGITS.matcher(value).matches();
+    }
+
+    /** Returns the order that the dates prove, if there is one. One that is wrong in any order proves nothing. */
+    private static @Nullable Order orderOf(List<Matcher> dates) {
+        boolean monthFirst = dates.stream().anyMatch(date -> isOnlyDayAndMonth(date.group(3), date.group(1)));
+        if (monthFirst == dates.stream().anyMatch(date -> isOnlyDayAndMonth(date.group(1), date.group(3)))) {
             return null;
         }
         // 14/05/24 could start with the year too, but a year changes less often than a day.
-        boolean yearLast = dates.getFirst().group(3).length() == 4 || distinct(dates, 3) < distinct(dates, 1);
+        boolean yearLast = dates.getFirst().group(4).length() == 4 || distinct(dates, 4) < distinct(dates, 1);
         return monthFirst ? Order.MDY : yearLast ? Order.DMY : null;
+    }
+
+    private static boolean isOnlyDayAndMonth(String day, String month) {
+        return Integer.parseInt(day) > 12 && Integer.parseInt(day) <= 31 && Integer.parseInt(month) <= 12;
     }
 
     private static long distinct(List<Matcher> dates, int part) {
@@ -83,18 +171,22 @@ final class Dates {
     }
 
     /** Each way to write the date is an optional section, of which one fits. */
-    private static DateTimeFormatter format(@Nullable Order order) {
+    private static DateTimeFormatter format(@Nullable Order order, @Nullable Order orderOfDots) {
         DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
-        builder.appendPattern("[uuuu-M-d][uuuu/M/d]" + (order == Order.YMD ? "[uu-M-d][uu/M/d]" : ""));
-        String ordered = order == Order.DMY ? "|d/M/|d-M-" : order == Order.MDY ? "|M/d/|M-d-" : "";
-        for (String beforeYear : ("d.M.|d MMM |d-MMM-|d MMMM |MMM d[,] |MMMM d[,] " + ordered).split("\\|", -1)) {
+        builder.appendPattern(
+                "[uuuu-M-d][uuuu/M/d][uuuu.M.d]" + (order == Order.YMD ? "[uu-M-d][uu/M/d][uu.M.d]" : ""));
+        String ordered = (order == Order.DMY ? "|d/M/|d-M-" : order == Order.MDY ? "|M/d/|M-d-" : "")
+                + (orderOfDots == Order.DMY ? "|d.M." : orderOfDots == Order.MDY ? "|M.d." : "");
+        for (String beforeYear : ("d MMM |d-MMM-|d MMMM |MMM d[,] |MMMM d[,] " + ordered).split("\\|", -1)) {
             builder.appendPattern("[" + beforeYear)
                     .appendValueReduced(YEAR, 2, 4, 1970)
                     .optionalEnd();
         }
         return builder.optionalStart()
                 .appendValue(YEAR, 4)
-                .appendPattern("MMdd[HHmmss]][,]['T'][ ][h:mm[:ss][ ]a][H:mm[:ss[")
+                .appendPattern("MMdd[HHmmss]][,]['T'][ ][h:mm[:ss[")
+                .appendFraction(NANO_OF_SECOND, 1, 9, true)
+                .appendPattern("]][ ]a][H:mm[:ss[")
                 .appendFraction(NANO_OF_SECOND, 1, 9, true)
                 .appendPattern("]]][ ][XXX][XX][X][")
                 .appendZoneOrOffsetId()
@@ -108,7 +200,29 @@ final class Dates {
             return true;
         }
         ParsePosition position = new ParsePosition(0);
-        return format.parseUnresolved(text, position) != null && position.getIndex() == text.length();
+        String usual = DateSpellings.usual(text);
+        return format.parseUnresolved(usual, position) != null && position.getIndex() == usual.length();
+    }
+
+    /** Reads a date of digits, in the order that the user gave. */
+    long parseDigits(String digits) {
+        String year = digits.length() == 6 ? "(..)" : "(....)";
+        String date = order == null || order == Order.YMD || (digits.length() > 6 && looksLikeDigitsOfDate(digits))
+                ? digits.replaceFirst("^" + year + "(..)(..)", "$1-$2-$3 ")
+                : digits.replaceFirst("^(..)(..)" + year, "$1/$2/$3 ");
+        int space = date.indexOf(' ');
+        String clock = date.substring(space + 1);
+        try {
+            return parse(date.substring(0, space + 1) + (clock.isEmpty() ? "0:00" : clockOfDigits(clock)));
+        } catch (IllegalArgumentException | CommandFailure e) {
+            throw new IllegalArgumentException("the time " + Excerpts.quote(digits) + " is no date like the others", e);
+        }
+    }
+
+    /** Spells out HH, HHMM, HHMMSS or HHMMSSmmm. */
+    static String clockOfDigits(String digits) {
+        return StringUtils.rightPad(digits, digits.length() % 2 == 0 ? 9 : 0, '0')
+                .replaceFirst("^(..)(..)(..)(...)$", "$1:$2:$3.$4");
     }
 
     /**
@@ -119,20 +233,61 @@ final class Dates {
      */
     long parse(String text) {
         try {
-            TemporalAccessor parsed = format.parse(text);
-            LocalTime time = Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
-            ZoneId named = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
-            return ZonedDateTime.of(LocalDate.from(parsed), time, named)
+            return parseUsual(text);
+        } catch (DateTimeException | ArithmeticException plain) {
+            return parseUnusual(text);
+        }
+    }
+
+    private long parseUsual(String text) {
+        TemporalAccessor parsed = format.parse(text);
+        ZoneId named = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
+        return localOf(parsed).atZone(named).toInstant().toEpochMilli();
+    }
+
+    private static LocalDateTime localOf(TemporalAccessor parsed) {
+        return LocalDate.from(parsed)
+                .atTime(Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT));
+    }
+
+    private long parseUnusual(String text) {
+        String time = "the time " + Excerpts.quote(text);
+        try {
+            String usual = DateSpellings.usual(text);
+            Matcher named = ZONE_NAME.matcher(usual);
+            if (!named.matches()) {
+                return parseUsual(usual);
+            }
+            LocalDateTime local = localOf(format.parse(named.group(1)));
+            return local.atZone(zoneCalled(named.group(2), local, time))
                     .toInstant()
                     .toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
-            String time = "the time " + Excerpts.quote(text);
-            if (!ANY_ORDER.matcher(text).matches()) {
+            Matcher parts = ANY_ORDER.matcher(text);
+            if (!parts.matches()) {
                 throw new IllegalArgumentException(time + " is not a number or a date such as 2024-01-31 12:00:00", e);
             }
-            throw order == null
+            throw (parts.group(2).equals(".") ? orderOfDots : order) == null
                     ? new CommandFailure(time + " could be several dates. Add --date-order dmy, mdy or ymd", e)
                     : new IllegalArgumentException(time + " is no date in the others' order. See --date-order", e);
         }
+    }
+
+    /** An abbreviation such as CST or IST stands for several zones, so it is read only as a name of the user's. */
+    private ZoneId zoneCalled(String name, LocalDateTime local, String time) {
+        if (name.contains("/") || name.equals("GMT")) {
+            return ZoneId.of(name);
+        }
+        TimeZone given = TimeZone.getTimeZone(zone);
+        ZoneOffset standard =
+                zone.getRules().getStandardOffset(local.atZone(zone).toInstant());
+        for (boolean summer : new boolean[] {false, true}) {
+            if (name.equals(given.getDisplayName(summer, TimeZone.SHORT, Locale.US))) {
+                return ZoneOffset.ofTotalSeconds(
+                        standard.getTotalSeconds() + (summer ? given.getDSTSavings() / 1000 : 0));
+            }
+        }
+        throw new IllegalArgumentException(
+                time + " ends in an abbreviation. Name its zone, as in --zone America/New_York for EST and EDT");
     }
 }

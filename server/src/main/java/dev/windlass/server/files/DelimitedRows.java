@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import dev.windlass.server.CommandFailure;
+import java.nio.CharBuffer;
 import java.util.Iterator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,14 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
     /** What a database's shell prints round a table: rules, and a count of the rows. */
     private static final Pattern FRAME = Pattern.compile("[-+:]{5,}|\\([0-9]+ ?rows? ?(affected)?\\)");
 
-    private static final int DATE_LENGTH = "2024-01-31".length();
+    /** What may follow a time of day. A number such as -1000 may be an amount, so it is left to {@link TimeParts}. */
+    private static final Pattern AFTER_CLOCK =
+            Pattern.compile("[AaPp][Mm]|Z|UTC|GMT|[-+][01][0-9]:[0-9]{2}|(-0[0-9]|\\+[01][0-9])(00|30|45)|[-+]0[0-9]");
+
+    /** Unicode promises that no text holds this. */
+    private static final char NO_QUOTE = '\uffff';
+
+    private static final int DATE_LENGTH = "31-Jan-2024".length();
 
     private final Row row = new Row();
     private final long linesAbove;
@@ -28,19 +36,20 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
     private final boolean comments;
     private final Iterator<Row> rows;
 
-    DelimitedRows(Lines lines, Separator separator, boolean comments) {
+    DelimitedRows(Lines lines, Separator separator, boolean comments, boolean quotes) {
         this.linesAbove = lines.firstLine() - 1;
         this.spaceSeparated = separator == Separator.SPACE;
         this.comments = comments;
         rows = CsvReader.builder()
                 .fieldSeparator(separator.character)
+                .quoteCharacter(quotes ? '"' : NO_QUOTE)
                 .commentStrategy(comments ? CommentStrategy.READ : CommentStrategy.NONE)
                 .skipEmptyLines(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
                 // This selects the slower of the library's two parsers.
-                .trimWhitespacesAroundQuotes(lines.text().indexOf('"') >= 0)
+                .trimWhitespacesAroundQuotes(quotes && lines.text().indexOf('"') >= 0)
                 .maxBufferSize(Row.MAX_CHARS)
                 .build(this, lines.text())
                 .iterator();
@@ -53,7 +62,8 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
         } catch (CsvParseException e) {
             throw new CommandFailure(
                     "line " + row.line() + " has a quote that is not closed at the end of its value."
-                            + " Write a quote inside a value as two, or add --backslash-escapes if it is written as \\\"",
+                            + " Write a quote inside a value as two, add --backslash-escapes if it is written as \\\","
+                            + " or add --no-quotes if quotes are plain text in this file",
                     e);
         }
     }
@@ -72,7 +82,11 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
     protected void addField(char[] chars, int offset, int length, boolean quoted) {
         int from = offset;
         int to = offset + length;
-        if (!quoted) {
+        if (quoted) {
+            for (int at = from; at < to; at++) {
+                row.spansLines |= chars[at] == '\n' || chars[at] == '\r';
+            }
+        } else {
             while (from < to && isPadding(chars[from])) {
                 from++;
             }
@@ -99,19 +113,25 @@ final class DelimitedRows extends CsvCallbackHandler<Row> implements RowSource {
         return c == ' ' || c == '\t' || c == '\u00a0' || c == '\ufeff';
     }
 
-    /** Tells whether a value is the time of day of the date before it, which a space has cut in two. */
+    /** Tells whether a value is more of the date before it, which spaces have cut: its time of day, PM or its offset. */
     private boolean continuesDate(char[] chars, int from, int to) {
         int last = row.cells() - 1;
-        return to - from > 3
-                && (chars[from + 1] == ':' || chars[from + 2] == ':')
-                && Character.isDigit(chars[from])
-                && row.length(last) <= DATE_LENGTH
-                && Dates.looksLikeDate(row.text(last));
+        if (row.length(last) <= DATE_LENGTH) {
+            return to - from > 3
+                    && (chars[from + 1] == ':' || chars[from + 2] == ':')
+                    && Character.isDigit(chars[from])
+                    && Dates.looksLikeDate(row.text(last));
+        }
+        return !Character.isDigit(chars[from])
+                && AFTER_CLOCK.matcher(CharBuffer.wrap(chars, from, to - from)).matches()
+                && Dates.looksLikeDate(row.text(last))
+                && !Dates.hasZone(row.text(last));
     }
 
     @Override
     protected void setComment(char[] chars, int offset, int length) {
         row.isComment = true;
+        row.lostItsMark = true;
         row.addCell(chars, offset, offset + length);
     }
 

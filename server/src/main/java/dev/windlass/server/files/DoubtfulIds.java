@@ -2,6 +2,8 @@ package dev.windlass.server.files;
 
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -13,7 +15,7 @@ import org.apache.commons.lang3.StringUtils;
  */
 final class DoubtfulIds {
     private static final Set<String> PLACEHOLDERS = Set.of(("|null|nil|none|nan|na|n/a|n.a|\\n|inf|infinity|undefined"
-                    + "|unknown|missing|blank|empty|not set|not available|object object|true|false|total|grand total")
+                    + "|unknown|redacted|masked|missing|blank|empty|not set|not available|object object|true|false|total|grand total")
             .split("\\|", -1));
 
     /** What pandas writes for a missing time. In any other case it is a name. */
@@ -27,6 +29,9 @@ final class DoubtfulIds {
 
     /** A line end can only be inside quotes, where it was meant. The joiners are part of some scripts and of emoji. */
     private static final Pattern STRAY = Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\r\n\u200c\u200d]]|\\s#\\s");
+
+    private static final Pattern SENTINEL = Pattern.compile("-1|-9+|0+");
+    private static final int MANY_ROWS = 5;
 
     private DoubtfulIds() {}
 
@@ -75,6 +80,25 @@ final class DoubtfulIds {
             throw new CommandFailure("line %d: the id %s is a number that a spreadsheet or data frame has reformatted."
                             .formatted(row.line(), Excerpts.quote(id))
                     + " Export ids as text, or add --literal-ids to take them as they are spelled");
+        }
+    }
+
+    /** Stops a file in which a number that often means "none" joins many rows, and is unlike the other ids. */
+    static void checkSample(Sample body, List<Integer> ends, FileOptions options) {
+        List<String> ids =
+                ends.stream().flatMap(end -> body.values(end).stream()).toList();
+        for (String id :
+                ids.stream().filter(SENTINEL.asMatchPredicate()).distinct().toList()) {
+            String neighbour = id.startsWith("-") ? "-[0-9]+" : "0*[0-9]{1,4}";
+            int rows = Collections.frequency(ids, id);
+            if (rows >= Math.max(MANY_ROWS, body.rows().size() / 100)
+                    && !options.takesLiterally(id)
+                    && !options.missingIds.contains(id)
+                    && ids.stream().noneMatch(other -> !other.equals(id) && other.matches(neighbour))) {
+                throw new CommandFailure(("the id %1$s is in %2$d of the first rows, and could stand for a missing one."
+                                + " Add --missing-id=%1$s to refuse those rows, or --allow-id=%1$s if it is an account")
+                        .formatted(id, rows));
+            }
         }
     }
 

@@ -5,6 +5,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -26,6 +28,14 @@ public final class FileOptions {
     @Nullable
     String time;
 
+    @Option(names = "--time-of-day", paramLabel = "C", description = "The column to add to a date, or 'none'.")
+    @Nullable
+    String timeOfDay;
+
+    @Option(names = "--op", paramLabel = "C", description = "The column that marks deletions, or 'none'.")
+    @Nullable
+    String op;
+
     @Option(names = "--kind", paramLabel = "C", description = "The column of the link's kind, or 'none'.")
     @Nullable
     String kind;
@@ -39,6 +49,15 @@ public final class FileOptions {
 
     @Option(names = "--dst-prefix", paramLabel = "P", description = "Put before each dst.")
     String dstPrefix = "";
+
+    @Option(
+            names = "--id-prefix",
+            paramLabel = "[FILE:]C=P",
+            description = "Put P before the ids of column C, in all files or in one.")
+    Map<String, String> idPrefixes = new LinkedHashMap<>();
+
+    @Option(names = "--missing-id", paramLabel = "ID", description = "A placeholder, as -1, whose rows are refused.")
+    Set<String> missingIds = new HashSet<>();
 
     @Option(names = "--allow-id", paramLabel = "ID", description = "An account that looks like a placeholder, as NA.")
     Set<String> allowedIds = new HashSet<>();
@@ -56,6 +75,10 @@ public final class FileOptions {
     @Option(names = "--backslash-escapes", description = "Read \\\" as a quote, and \\\\ as a backslash.")
     boolean backslashEscapes;
 
+    @Option(names = "--quotes", negatable = true, description = "Whether a quote starts a quoted value.")
+    @Nullable
+    Boolean quotes;
+
     @Option(names = "--header", negatable = true, description = "Whether the table's first row names its columns.")
     @Nullable
     Boolean header;
@@ -72,10 +95,23 @@ public final class FileOptions {
     Dates.@Nullable Order dateOrder;
 
     @Option(names = "--zone", paramLabel = "Z", description = "The zone of dates that name none. Default: UTC.")
-    ZoneId zone = ZoneOffset.UTC;
+    @Nullable
+    ZoneId zone;
 
     @Option(names = "--encoding", paramLabel = "E", description = "Default: that of a byte order mark, or UTF-8.")
     Charset encoding = StandardCharsets.UTF_8;
+
+    ZoneId zoneOrUtc() {
+        return zone == null ? ZoneOffset.UTC : zone;
+    }
+
+    boolean takesLiterally(String id) {
+        return literalIds || allowedIds.contains(id);
+    }
+
+    boolean hasQuotes() {
+        return !Boolean.FALSE.equals(quotes);
+    }
 
     boolean hasComments() {
         return !Boolean.FALSE.equals(comments);

@@ -4,6 +4,7 @@ import dev.windlass.server.CommandFailure;
 import dev.windlass.server.files.Sample.Line;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -13,8 +14,9 @@ import java.util.stream.Stream;
  * Finds the row that names a table's columns.
  *
  * @param required the names that a job's own records need, or none for links
+ * @param known the headers of the command's other files
  */
-record Header(FileOptions options, List<String> required) {
+record Header(FileOptions options, List<String> required, Set<List<String>> known) {
     static final int NONE = -1;
 
     private static final int MAX_ROWS_ABOVE = 30;
@@ -27,6 +29,14 @@ record Header(FileOptions options, List<String> required) {
             Pattern.compile("[\\p{L}_ ]+[0-9]?").asMatchPredicate();
     private static final Predicate<String> NAME =
             WORD.or(Pattern.compile("[^0-9]*").asMatchPredicate());
+
+    Header(FileOptions options, List<String> required) {
+        this(options, required, Set.of());
+    }
+
+    Header knowing(Set<List<String>> headers) {
+        return new Header(options, required, headers);
+    }
 
     /** Returns the last of the first rows that no reading makes a link: one value of several words, or Excel's sep=. */
     static Optional<Line> lastTitleIn(Sample sample) {
@@ -53,12 +63,22 @@ record Header(FileOptions options, List<String> required) {
         }
         Line header = sample.rows().get(named);
         for (Line title : sample.rows().subList(0, named)) {
-            if (title.width() == header.width() && !title.cells().contains("")) {
+            if ((title.width() == header.width() && !title.cells().contains(""))
+                    || startsLikeALink(title, header, sample.below(header))) {
                 throw new CommandFailure("%s could be a title or a link. Add --skip-lines %d or --no-header"
                         .formatted(title.describe(), header.number() - 1));
             }
         }
         return named;
+    }
+
+    /** A narrower file may have been joined to this one, so a row needs only two values like the ids below the header. */
+    private static boolean startsLikeALink(Line row, Line header, Sample below) {
+        boolean numbered =
+                Role.SRC.columnsIn(header.cells()).stream().anyMatch(src -> below.mostly(src, Sample::hasDigit));
+        return Stream.of(row.cell(0), row.cell(1))
+                .allMatch(
+                        id -> id.matches("\\S*[^\\s:]") && !Dates.looksLikeDate(id) && Sample.hasDigit(id) == numbered);
     }
 
     /** Returns the second row if its names, unusual as they are, stand out from all below it, or else {@link #NONE}. */
@@ -107,6 +127,9 @@ record Header(FileOptions options, List<String> required) {
         if (!required.isEmpty()) {
             return cells.containsAll(required);
         }
+        if (known.contains(cells)) {
+            return true;
+        }
         boolean given = Stream.of(options.src, options.dst, options.time)
                 .filter(column -> column != null && !column.equals(FileOptions.NO_COLUMN))
                 .anyMatch(name -> !Role.columnsNamed(name, cells).isEmpty());
@@ -121,7 +144,13 @@ record Header(FileOptions options, List<String> required) {
         Line first = sample.rows().getFirst();
         List<String> cells = first.cells();
         Sample below = sample.below(first);
-        if (cells.size() < 2 || below.rows().isEmpty() || cells.stream().anyMatch(Header::isValue)) {
+        if (cells.size() < 2 || below.rows().isEmpty()) {
+            return false;
+        }
+        if (cells.stream().anyMatch(Header::isValue)) {
+            if (numbersTheColumns(first, below) || isTheOnlyWordy(first, below)) {
+                throw headerOrLink(first);
+            }
             return false;
         }
         boolean namesAValue = IntStream.range(0, cells.size())
@@ -139,10 +168,41 @@ record Header(FileOptions options, List<String> required) {
                 || ((namesAccounts || convincing) && !recurs(first.cell(0), below) && !recurs(first.cell(1), below))) {
             return true;
         }
-        if (standsOut) {
-            throw new CommandFailure(first.describe() + " could be a header or a link. Add --header or --no-header");
+        if (standsOut || isTheOnlyCapitalised(first, below)) {
+            throw headerOrLink(first);
         }
         return false;
+    }
+
+    private static CommandFailure headerOrLink(Line row) {
+        return new CommandFailure(row.describe() + " could be a header or a link. Add --header or --no-header");
+    }
+
+    /** A data frame with no names writes 0,1,2. That shows above a column with no other small number. */
+    private static boolean numbersTheColumns(Line first, Sample below) {
+        return IntStream.range(0, first.width()).allMatch(at -> first.cell(at).equals(Integer.toString(at)))
+                && IntStream.range(0, first.width())
+                        .mapToObj(below::values)
+                        .anyMatch(values -> values.size() > 1
+                                && values.stream().noneMatch(value -> value.matches("-?[0-9]{1,3}([.,][0-9]+)?")));
+    }
+
+    /** As in {@code HEADER,20240131}. In a wider table such a row is refused for its length or its time. */
+    private static boolean isTheOnlyWordy(Line first, Sample below) {
+        return below.rows().size() >= CONVINCING_ROWS
+                && below.usualWidth() == 2
+                && first.width() == 2
+                && WORD.test(first.cell(0))
+                && !DoubtfulIds.isPlaceholder(first.cell(0))
+                && below.rows().stream().allMatch(row -> Sample.hasDigit(row.cell(0)) && Sample.hasDigit(row.cell(1)));
+    }
+
+    private static boolean isTheOnlyCapitalised(Line first, Sample below) {
+        Predicate<String> capitalised = cell -> !cell.isEmpty() && Character.isUpperCase(cell.charAt(0));
+        return below.rows().size() > 1
+                && Stream.of(0, 1)
+                        .allMatch(end -> capitalised.test(first.cell(end))
+                                && below.values(end).stream().noneMatch(capitalised));
     }
 
     private static boolean isPair(Line row) {

@@ -1,7 +1,5 @@
 package dev.windlass.server.files;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -96,19 +94,21 @@ final class JsonRows implements RowSource {
             }
         }
         for (int column = 0; column < names.size(); column++) {
-            char[] chars = values[column].toCharArray();
+            char[] chars = withoutHalfPairs(values[column]).toCharArray();
             row.addCell(chars, 0, chars.length);
-            // Half a surrogate pair is encoded as '?', which would make two ids one.
-            if (values[column].chars().anyMatch(c -> Character.isSurrogate((char) c))
-                    && !UTF_8.newEncoder().canEncode(values[column])) {
-                row.fault = "a value is not valid Unicode";
-            }
         }
         if (parser.nextToken() != null) {
             row.fault = "it holds more than one JSON value";
         } else if (row.width() == 0) {
             row.fault = "the object has no values";
         }
+    }
+
+    /** Half a surrogate pair would be encoded as '?', and make two ids one. U+FFFD refuses the row only if it is read. */
+    private static String withoutHalfPairs(String value) {
+        return value.chars().anyMatch(c -> Character.isSurrogate((char) c))
+                ? value.replaceAll("\\p{Cs}", "\ufffd")
+                : value;
     }
 
     private int columnOf(String name) {

@@ -5,6 +5,8 @@ import dev.windlass.server.files.Sample.Line;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param names the columns' names, if they have any
  * @param headerLine the line of the header, or else of the last title, or 0
  * @param body the sample's rows below that
+ * @param nested the columns that hold lists or records, which cannot be read
  */
 record Layout(
         String format,
@@ -23,6 +26,7 @@ record Layout(
         LaterHeaders laterHeaders,
         long headerLine,
         Sample body,
+        Set<Integer> nested,
         FileOptions options) {
     private static final int TOP_LINES = 100;
 
@@ -38,12 +42,13 @@ record Layout(
                 new LaterHeaders(names, options),
                 headerLine,
                 body,
+                Set.of(),
                 options);
     }
 
     /** For a format that names its columns itself. */
-    static Layout ofNamed(String format, List<String> names, Sample body, FileOptions options) {
-        return new Layout(format, null, names, new LaterHeaders(names, options), 0, body, options);
+    static Layout ofNamed(String format, List<String> names, Sample body, Set<Integer> nested, FileOptions options) {
+        return new Layout(format, null, names, new LaterHeaders(names, options), 0, body, nested, options);
     }
 
     static Layout detect(Lines start, Header finder) {
@@ -56,10 +61,10 @@ record Layout(
                 .toList();
         String first = top.isEmpty() ? "" : top.getFirst();
         // An id may start with a brace too, as Windows writes a GUID.
-        if (options.separator == null && first.matches("\\{\\s*[\"'}].*")) {
+        if (options.separator == null && first.matches("(?s)\\{\\s*[\"'}].*")) {
             return json(start, options);
         }
-        if (options.separator == null && first.matches("[\\[({][^\\])}]*(,.*)?|\\[\\s*[{\\[].*")) {
+        if (options.separator == null && first.matches("(?s)[\\[({][^\\])}]*(,.*)?|\\[\\s*[{\\[].*")) {
             throw new CommandFailure("it starts with a list in brackets, not with a row or a JSON object on one line."
                     + " Convert it with jq -c, or add --separator comma if the brackets are part of the ids");
         }
@@ -93,13 +98,13 @@ record Layout(
                 names.add(role.word());
             }
         }
-        return ofNamed("JSON lines", names, sample, options);
+        return ofNamed("JSON lines", names, sample, Set.of(), options);
     }
 
     private static Layout delimited(Lines start, Header finder) {
         FileOptions options = finder.options();
         Separator separator = options.separator != null ? options.separator : Separator.detect(start, finder);
-        Sample sample = Sample.of(new DelimitedRows(start, separator, options.hasComments()));
+        Sample sample = separator.sampleOf(start, options);
         if (sample.rows().isEmpty()) {
             throw sample.failure() != null
                     ? sample.failure()
@@ -120,14 +125,38 @@ record Layout(
                     + " Add --skip-lines %d, and give --src and --dst as numbers".formatted(header.number()));
         }
         finder.refuseSecondIn(body);
-        return new Layout(separator, header.cells(), header.number(), body, options);
+        List<String> names = separator == Separator.SPACE ? withOneNameForEachTime(header, body) : header.cells();
+        return new Layout(
+                separator.word() + "-separated",
+                separator,
+                names,
+                new LaterHeaders(header.cells(), options),
+                header.number(),
+                body,
+                Set.of(),
+                options);
+    }
+
+    /** Between spaces a date and its time of day are read as one value, though the header may have a name for each. */
+    private static List<String> withOneNameForEachTime(Line header, Sample body) {
+        List<String> names = new ArrayList<>(header.cells());
+        int length = body.usualLength();
+        for (int column = 0; column < length && names.size() > length; column++) {
+            if (body.mostly(column, value -> Dates.looksLikeDate(value) && value.contains(" "))
+                    && Role.plain(names.get(column)).matches(".*(date|day|datum)")) {
+                int spaces = StringUtils.countMatches(body.values(column).getFirst(), ' ');
+                names.subList(column + 1, column + 1 + Math.min(spaces, names.size() - length))
+                        .clear();
+            }
+        }
+        return names;
     }
 
     /** Graph collections put the header in the last comment above the links. */
     private static List<String> namesInComment(Sample sample, Separator separator, Header finder) {
         List<String> cells = sample.comments().isEmpty()
                 ? List.of()
-                : separator.split(sample.comments().getLast());
+                : separator.line(0, sample.comments().getLast(), true).cells();
         boolean named = !Boolean.FALSE.equals(finder.options().header) && finder.isNamed(cells);
         return named && cells.size() == sample.usualWidth() ? cells : List.of();
     }
@@ -135,7 +164,7 @@ record Layout(
     RowSource rows(Lines lines) {
         return separator == null
                 ? new JsonRows(lines, names)
-                : new DelimitedRows(lines, separator, options.hasComments());
+                : new DelimitedRows(lines, separator, options.hasComments(), options.hasQuotes());
     }
 
     /**
@@ -148,34 +177,10 @@ record Layout(
         if (row.fault != null) {
             throw new IllegalArgumentException(row.fault);
         }
-        if (separator != null && row.isComment && row.line() > headerLine && options.comments == null) {
-            requireComment(row, separator);
-        }
         return !row.isComment
                 && row.width() > 0
                 && row.line() > headerLine
                 && (separator == null || !laterHeaders.isRepeat(row));
-    }
-
-    /** A line such as {@code #1001,#1002} may be a link between order numbers, or one that was commented out. */
-    private void requireComment(Row row, Separator separator) {
-        boolean belowBareRows =
-                names.isEmpty() && row.line() > body.rows().getFirst().number();
-        if (belowBareRows && body.comments().size() < 2 && row.text(0).matches("(?i) *(edges|links)?:? *")) {
-            throw new CommandFailure("line %1$d could end a list of vertices. Add --skip-lines %1$d, or else --comments"
-                    .formatted(row.line()));
-        }
-        List<String> cells = row.width() == 1 && row.text(0).matches("(?s)[\\p{L}\\p{N}].*")
-                ? separator.split("#" + row.text(0))
-                : List.of();
-        if (cells.size() < Math.max(2, body.usualWidth())
-                || cells.size() > Math.max(names.size(), body.usualWidth())
-                || Role.namesBothEnds(cells)) {
-            return;
-        }
-        DoubtfulIds.refusePlaceholder(cells.getFirst());
-        throw new CommandFailure(new Line(row.line(), cells, cells.size()).describe()
-                + " could be a comment or a row. Add --comments or --no-comments");
     }
 
     /** Returns what to add to a row's refusal. With no header, a first row that is no link is most likely a title. */

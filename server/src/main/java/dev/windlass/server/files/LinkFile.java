@@ -37,12 +37,13 @@ public final class LinkFile {
      */
     public static SortedRows read(
             List<String> files, FileOptions options, Timing timing, Duration window, Tally tally) {
-        SharedIds.Ranges ranges = new SharedIds.Ranges();
-        Tables tables = new Tables(new Header(options, List.of()), FileLinks.WIDTH, tally, layout -> {
+        IdKinds kinds = new IdKinds(options, files.size() > 1);
+        Tables tables = new Tables(new Header(options, List.of()), FileLinks.WIDTH, tally, (file, layout) -> {
             Columns columns = new Columns(layout, timing, /* weighted= */ false);
             TimeColumn time = new TimeColumn(columns, layout, timing, Duration.ZERO);
-            return new LinkReader(layout, columns, time, ranges).toLinks(tally.startOfFile());
+            return new LinkReader(layout, columns, time, kinds.endsOf(file, layout, columns))
+                    .toLinks(tally.startOfFile());
         });
-        return tables.sort(files, window);
+        return tables.sort(files, window, kinds::check);
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.server.files;
 
+import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
@@ -7,22 +8,30 @@ import dev.windlass.server.jobs.InputColumns;
 import dev.windlass.server.links.Deletions;
 import dev.windlass.server.text.Excerpts;
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** Turns rows into links. For any thread. */
 final class LinkReader {
     private final FileOptions options;
-    private final SharedIds sharedIds;
+    private final IdKinds.End src;
+    private final IdKinds.End dst;
+    private final CountingRows counting;
     private final TimeColumn time;
     private final String description;
     private final Columns columns;
     private final int width;
 
-    LinkReader(Layout layout, Columns columns, TimeColumn time, SharedIds.Ranges ranges) {
+    LinkReader(Layout layout, Columns columns, TimeColumn time, List<IdKinds.End> ends) {
         this.time = time;
         options = layout.options();
-        sharedIds = new SharedIds(columns, layout.body(), ranges);
+        src = ends.getFirst();
+        dst = ends.getLast();
+        counting = new CountingRows(layout, columns);
+        DoubtfulIds.checkSample(layout.body(), List.of(src.column(), dst.column()), options);
         this.columns = columns;
         width = columns.width();
         StringJoiner parts = new StringJoiner(", ");
@@ -34,7 +43,7 @@ final class LinkReader {
 
     /** Writes links in the layout of {@link FileLinks}. */
     Section.Reader toLinks(long startOfFile) {
-        return new Section.Reader(description, columns.used(), (row, out) -> {
+        return reader((row, out) -> {
             add(row, out);
             out.set(out.size() - 1, FileLinks.PLACE, startOfFile + row.line());
         });
@@ -42,35 +51,49 @@ final class LinkReader {
 
     /** Writes links as the records of a job. */
     Section.Reader toRecordsOf(InputColumns job) {
-        return new Section.Reader(description, columns.used(), (row, out) -> {
+        return reader((row, out) -> {
             Rows link = new Rows(FileLinks.WIDTH, 1);
             add(row, link);
             job.addTexts(out, LinkRows.time(link, 0), name -> switch (name) {
-                case "src" -> options.srcPrefix + row.text(columns.of(Role.SRC));
-                case "dst" -> options.dstPrefix + row.text(columns.of(Role.DST));
+                case "src" -> src.prefix() + row.text(src.column());
+                case "dst" -> dst.prefix() + row.text(dst.column());
                 case "kind" -> row.text(columns.of(Role.KIND));
                 default -> plainWeight(row.text(columns.of(Role.WEIGHT)));
             });
         });
     }
 
+    private Section.Reader reader(BiConsumer<Row, Rows> add) {
+        return new Section.Reader(
+                description, columns.used(), Set.of(src.column(), dst.column()), add, counting::check);
+    }
+
     private void add(Row row, Rows out) {
         row.requireWidth(width);
-        if (row.length(columns.of(Role.OP)) > 0) {
-            Deletions.refuse(row.text(columns.of(Role.OP)));
-        }
-        int src = columns.of(Role.SRC);
-        int dst = columns.of(Role.DST);
+        refuseDeletion(row, columns);
         long millis = time.read(row);
         int link = out.size();
-        addLink(row, src, dst, millis, out);
-        checkId(row, src, LinkEnd.SRC, out);
-        checkId(row, dst, LinkEnd.DST, out);
+        addLink(row, src.column(), dst.column(), millis, out);
+        checkId(row, src.column(), LinkEnd.SRC, out);
+        checkId(row, dst.column(), LinkEnd.DST, out);
         row.requireDecoded(columns.of(Role.KIND));
+        remember(row, src, LinkEnd.SRC, out);
+        remember(row, dst, LinkEnd.DST, out);
         // Only now, so that a prefix cannot hide an empty id or a placeholder.
-        if (!options.srcPrefix.isEmpty() || !options.dstPrefix.isEmpty()) {
+        if (!src.prefix().isEmpty() || !dst.prefix().isEmpty()) {
             out.truncate(link);
-            addLink(row, row.addPrefixed(options.srcPrefix, src), row.addPrefixed(options.dstPrefix, dst), millis, out);
+            int from = row.addPrefixed(src.prefix(), src.column());
+            addLink(row, from, row.addPrefixed(dst.prefix(), dst.column()), millis, out);
+        }
+    }
+
+    static void refuseDeletion(Row row, Columns columns) {
+        try {
+            if (row.length(columns.of(Role.OP)) > 0) {
+                Deletions.refuse(row.text(columns.of(Role.OP)));
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(e.getMessage() + ". If it means something else, add --op none", e);
         }
     }
 
@@ -89,11 +112,25 @@ final class LinkReader {
     }
 
     private void checkId(Row row, int column, LinkEnd end, Rows links) {
-        if (end.textLength(links, links.size() - 1) == 0) {
-            sharedIds.check(end, end.key(links, links.size() - 1));
-        } else {
+        if (!options.missingIds.isEmpty() && options.missingIds.contains(row.text(column))) {
+            throw new IllegalArgumentException(Excerpts.quote(row.text(column)) + " is a placeholder");
+        }
+        if (end.textLength(links, links.size() - 1) > 0) {
             row.requireDecoded(column);
             DoubtfulIds.check(row, column, options);
+            counting.see(row, column);
+        }
+    }
+
+    private static void remember(Row row, IdKinds.End kind, LinkEnd end, Rows links) {
+        SeenIds seen = kind.seen();
+        if (seen == null) {
+            return;
+        }
+        if (end.textLength(links, links.size() - 1) == 0) {
+            seen.addInteger(end.key(links, links.size() - 1));
+        } else {
+            seen.addText(Keys.hash(row.bytes(), row.offset(kind.column()), row.length(kind.column())));
         }
     }
 

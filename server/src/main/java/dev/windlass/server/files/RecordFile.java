@@ -1,9 +1,10 @@
 package dev.windlass.server.files;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.windlass.api.Rows;
 import dev.windlass.server.files.LinkFile.Timing;
 import dev.windlass.server.jobs.InputColumns;
-import dev.windlass.server.links.Deletions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,10 +40,13 @@ public record RecordFile(
     public void forEachWindowOf(LongFunction<BiConsumer<Long, List<Rows>>> consumerOfTotal) {
         boolean links = input.names().containsAll(List.of("src", "dst")) && LINK_COLUMNS.containsAll(input.names());
         Header header = new Header(options, links ? List.of() : ownColumns());
-        SharedIds.Ranges ranges = new SharedIds.Ranges();
+        IdKinds kinds = new IdKinds(options, files.size() > 1);
         Tables tables = new Tables(
-                header, input.width(), tally, layout -> links ? linkReader(layout, ranges) : tableReader(layout));
-        try (SortedRows records = tables.sort(files, windowLength())) {
+                header,
+                input.width(),
+                tally,
+                (file, layout) -> links ? linkReader(file, layout, kinds) : tableReader(layout));
+        try (SortedRows records = tables.sort(files, windowLength(), kinds::check)) {
             BiConsumer<Long, List<Rows>> consumer = consumerOfTotal.apply(records.size());
             while (records.hasNext()) {
                 long number = records.nextWindow();
@@ -64,10 +68,11 @@ public record RecordFile(
         return input.names().subList(1, input.names().size());
     }
 
-    private Section.Reader linkReader(Layout layout, SharedIds.Ranges ranges) {
+    private Section.Reader linkReader(String file, Layout layout, IdKinds kinds) {
         Timing timing = window != null || readsTimes() ? Timing.EXPECTED : Timing.OPTIONAL;
         Columns columns = new Columns(layout, timing, input.names().contains("weight"));
-        return new LinkReader(layout, columns, timesIn(columns, layout), ranges).toRecordsOf(input);
+        return new LinkReader(layout, columns, timesIn(columns, layout), kinds.endsOf(file, layout, columns))
+                .toRecordsOf(input);
     }
 
     private boolean readsTimes() {
@@ -82,22 +87,22 @@ public record RecordFile(
     private Section.Reader tableReader(Layout layout) {
         List<String> header = layout.names();
         List<String> needed = ownColumns();
-        Columns columns = Columns.ofTime(layout);
+        Columns columns = Columns.ofTime(layout, needed);
         if (!header.containsAll(needed)) {
             throw columns.failure("the job needs a header with the columns " + needed);
         }
-        // A job that has such a column decides for itself what it means.
-        List<Integer> operations = Role.OP.columnsIn(header).stream()
-                .filter(op -> !needed.contains(header.get(op)))
-                .toList();
         TimeColumn time = timesIn(columns, layout);
+        Set<Integer> own = needed.stream().map(header::indexOf).collect(toSet());
         Set<Integer> used = new HashSet<>(columns.used());
-        needed.forEach(name -> used.add(header.indexOf(name)));
-        used.addAll(operations);
-        return new Section.Reader(time.description, used, (row, out) -> {
+        used.addAll(own);
+        if (own.stream().anyMatch(layout.nested()::contains)) {
+            throw columns.failure(
+                    "one of the job's columns is nested. Convert the file so that each has a single value");
+        }
+        return new Section.Reader(time.description, used, own, (row, out) -> {
             row.requireWidth(header.size());
             needed.forEach(name -> row.requireDecoded(header.indexOf(name)));
-            operations.forEach(op -> Deletions.refuse(row.text(op)));
+            LinkReader.refuseDeletion(row, columns);
             input.addTexts(out, time.read(row), name -> row.text(header.indexOf(name)));
         });
     }

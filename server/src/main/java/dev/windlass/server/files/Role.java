@@ -47,6 +47,10 @@ enum Role {
         return name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 
+    String option() {
+        return "--" + word().replace(' ', '-');
+    }
+
     boolean isCalled(String name) {
         return names.matcher(plain(name)).matches();
     }
@@ -79,7 +83,7 @@ enum Role {
         return matching(ACCOUNT, header);
     }
 
-    private static String plain(String name) {
+    static String plain(String name) {
         return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.server.text.Excerpts;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,13 @@ final class Row {
     static final int MAX_CELLS = 16_384;
     static final int MAX_CHARS = 1 << 20;
 
-    /** Whether the line is a comment. Its one cell is then the text after the mark. */
     boolean isComment;
+
+    /** Whether the line is a comment that was not split, and whose one cell is the text after its #. */
+    boolean lostItsMark;
+
+    /** Whether a quoted value holds a line end. */
+    boolean spansLines;
 
     /** Why the line could not be split into cells, if it could not. */
     @Nullable
@@ -29,6 +35,8 @@ final class Row {
     void begin(long lineNumber) {
         line = lineNumber;
         isComment = false;
+        lostItsMark = false;
+        spansLines = false;
         fault = null;
         cells = 0;
         width = 0;
@@ -98,7 +106,15 @@ final class Row {
     }
 
     boolean hasDigit() {
-        for (int at = 0; at < starts[cells]; at++) {
+        return hasDigit(0, starts[cells]);
+    }
+
+    boolean hasDigit(int cell) {
+        return hasDigit(offset(cell), offset(cell) + length(cell));
+    }
+
+    private boolean hasDigit(int from, int to) {
+        for (int at = from; at < to; at++) {
             if (isDigit(bytes[at])) {
                 return true;
             }
@@ -142,6 +158,10 @@ final class Row {
     /** Returns all cells, with nothing between them. */
     String joined() {
         return new String(bytes, 0, starts[cells], UTF_8);
+    }
+
+    String joined(char separator) {
+        return IntStream.range(0, cells).mapToObj(this::text).collect(Collectors.joining(String.valueOf(separator)));
     }
 
     List<String> texts() {

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -71,18 +70,34 @@ record Sample(
         return NUMBER.matcher(value).matches();
     }
 
+    static boolean hasDigit(String value) {
+        return value.chars().anyMatch(Character::isDigit);
+    }
+
     /** Returns the rows below one, without its copies from files that were joined. */
     Sample below(Line top) {
         Predicate<Line> kept = row -> row.number > top.number && !row.cells.equals(top.cells);
         return new Sample(rows.stream().filter(kept).toList(), comments, failure);
     }
 
-    /** Returns the most values in a row of the commonest length, and of the greater length if two are equally common. */
+    /** Returns the most values in a row of the usual length. */
     int usualWidth() {
+        return usualRows().stream().mapToInt(Line::width).max().orElse(0);
+    }
+
+    int usualLength() {
+        return usualRows().stream().mapToInt(Line::length).max().orElse(0);
+    }
+
+    /** Returns the rows of the commonest length, and of the greater length if two are equally common. */
+    private List<Line> usualRows() {
         return rows.stream().collect(groupingBy(Line::length)).values().stream()
                 .max(comparingInt(List<Line>::size).thenComparingInt(alike -> alike.getFirst().length))
-                .map(alike -> Collections.max(alike, comparingInt(Line::width)).width())
-                .orElse(0);
+                .orElse(List.of());
+    }
+
+    boolean mostRows(Predicate<Line> test) {
+        return 2 * rows.stream().filter(test).count() > rows.size();
     }
 
     boolean commentsMention(String words) {
@@ -106,6 +121,24 @@ record Sample(
             needed -= test.test(values.get(left - 1)) ? 1 : 0;
         }
         return needed == 0;
+    }
+
+    int distinct(int column) {
+        return new HashSet<>(values(column)).size();
+    }
+
+    /** Tells whether a column's values are words or single digits, as those of a channel or a label are. */
+    boolean holdsLabels(int column) {
+        return !mostly(column, value -> value.length() > 1 && hasDigit(value))
+                && (!mostly(column, Sample::isNumber)
+                        || 2 * distinct(column) <= values(column).size());
+    }
+
+    /** Returns a test of whether a value could stand in a column: one with digits is not replaced by a word. */
+    Predicate<String> shapeOf(int column) {
+        return mostly(column, Sample::hasDigit)
+                ? value -> hasDigit(value) || DoubtfulIds.isPlaceholder(value)
+                : _ -> true;
     }
 
     /** Returns how many different values are in both of two columns. */

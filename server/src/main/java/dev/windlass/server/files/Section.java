@@ -15,9 +15,19 @@ final class Section {
      *
      * @param description what was decided about the columns, so that no decision is silent
      * @param columns those that it looks at
+     * @param ids those of them that every row needs, and that may hold any text
      * @param add throws {@link IllegalArgumentException} to refuse the row, or {@link CommandFailure} to stop the file
      */
-    record Reader(String description, Set<Integer> columns, BiConsumer<Row, Rows> add) {}
+    record Reader(String description, Set<Integer> columns, Set<Integer> ids, BiConsumer<Row, Rows> add, AtEnd atEnd) {
+        Reader(String description, Set<Integer> columns, Set<Integer> ids, BiConsumer<Row, Rows> add) {
+            this(description, columns, ids, add, (_, _) -> {});
+        }
+    }
+
+    /** Throws {@link CommandFailure} for what shows only once a file's records and refusals are counted. */
+    interface AtEnd {
+        void check(long rows, long lastRecordLine);
+    }
 
     record Refusal(long line, String detail) {}
 
@@ -27,6 +37,7 @@ final class Section {
     final Rows records;
     final List<Refusal> refusals = new ArrayList<>();
     long skipped;
+    long lastRecordLine;
 
     @Nullable
     Unfinished unfinished;
@@ -35,29 +46,33 @@ final class Section {
         this.records = records;
     }
 
-    static Section of(Lines lines, Layout layout, int width, Reader reader) {
+    static Section of(Lines lines, Layout layout, int width, Reader reader, @Nullable HiddenRows hidden) {
         Section section = new Section(new Rows(width, (int) (lines.nextLine() - lines.firstLine())));
         RowSource rows = layout.rows(lines);
         try {
-            return section.read(rows, layout, reader);
+            return section.read(rows, layout, reader, hidden);
         } catch (CommandFailure e) {
             section.unfinished = new Unfinished(lines.from(rows.line()), e);
             return section;
         }
     }
 
-    Section read(RowSource rows, Layout layout, Reader reader) {
+    Section read(RowSource rows, Layout layout, Reader reader, @Nullable HiddenRows hidden) {
         for (Row row = rows.next(); row != null; row = rows.next()) {
-            read(row, layout, reader);
+            read(row, layout, reader, hidden);
         }
         return this;
     }
 
-    private void read(Row row, Layout layout, Reader reader) {
+    private void read(Row row, Layout layout, Reader reader, @Nullable HiddenRows hidden) {
         int before = records.size();
         try {
+            if (hidden != null) {
+                hidden.check(row);
+            }
             if (layout.holdsValues(row)) {
                 reader.add().accept(row, records);
+                lastRecordLine = row.line();
             } else {
                 skipped++;
             }

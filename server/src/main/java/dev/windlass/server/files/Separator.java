@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** What stands between a row's values. */
 enum Separator {
@@ -25,15 +26,22 @@ enum Separator {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** Returns the values of one line. */
-    List<String> split(String line) {
-        List<Sample.Line> rows =
-                Sample.of(new DelimitedRows(new Lines(1, line), this, false)).rows();
-        return rows.isEmpty() ? List.of() : rows.getFirst().cells();
+    /** Splits one line, in which nothing starts a comment. */
+    Sample.Line line(long number, String text, boolean quotes) {
+        List<Sample.Line> rows = Sample.of(new DelimitedRows(new Lines(number, text), this, false, quotes))
+                .rows();
+        if (rows.isEmpty() && quotes) {
+            return line(number, text, false);
+        }
+        return rows.isEmpty() ? new Sample.Line(number, List.of(), 0) : rows.getFirst();
+    }
+
+    Sample sampleOf(Lines start, FileOptions options) {
+        return Sample.of(new DelimitedRows(start, this, options.hasComments(), options.hasQuotes()));
     }
 
     /** How well a separator explains a sample. The components are in order of weight. */
-    private record Fit(Separator separator, boolean namesColumns, long numericRows, long splitRows) {
+    private record Fit(Separator separator, boolean namesColumns, long numericRows, long splitRows, Sample sample) {
         static final Comparator<Fit> ORDER = Comparator.comparing(Fit::namesColumns)
                 .thenComparingLong(Fit::numericRows)
                 // Spaces are common inside values, and tabs are rare there.
@@ -52,23 +60,59 @@ enum Separator {
             if (start.text().indexOf(candidate.character) < 0) {
                 continue;
             }
-            Sample sample = Sample.of(
-                    new DelimitedRows(start, candidate, header.options().hasComments()));
+            Sample sample = candidate.sampleOf(start, header.options());
             boolean named = header.firstNamed(sample) != Header.NONE;
             long split = sample.rows().stream().filter(row -> row.width() >= 2).count();
             long numeric = sample.rows().stream()
                     .filter(Sample.Line::startsWithNumbers)
                     .count();
             if (named || (split > 0 && 2 * split >= sample.rows().size())) {
-                fits.add(new Fit(candidate, named, numeric, split));
+                fits.add(new Fit(candidate, named, numeric, split, sample));
             }
         }
         fits.sort(Fit.ORDER.reversed());
-        if (fits.size() > 1 && Fit.ORDER.compare(fits.get(0), fits.get(1)) == 0) {
-            throw new CommandFailure("its values could be separated in two ways. Add --separator %s or --separator %s"
-                    .formatted(
-                            fits.get(0).separator.word(), fits.get(1).separator.word()));
+        if (fits.isEmpty()) {
+            return COMMA;
         }
-        return fits.isEmpty() ? COMMA : fits.getFirst().separator;
+        Fit best = fits.getFirst();
+        for (Fit other : fits.subList(1, fits.size())) {
+            if (Fit.ORDER.compare(best, other) == 0 || (!best.namesColumns && isAsGood(other, best))) {
+                throw new CommandFailure(
+                        "its values could be separated in two ways. Add --separator %s or --separator %s"
+                                .formatted(best.separator.word(), other.separator.word()));
+            }
+        }
+        if (best.separator == SPACE && best.sample.mostRows(Separator::isCutInsideATime)) {
+            throw new CommandFailure("its only spaces seem to be inside times. Convert it so that commas or tabs"
+                    + " separate its values, or add --separator space");
+        }
+        return best.separator;
+    }
+
+    /** Spaces stand inside values as well as between them, so the order of fits does not settle a choice with them. */
+    private static boolean isAsGood(Fit other, Fit best) {
+        if (other.separator == SPACE) {
+            // Two whole values come before the first comma, say, which may then be part of a later value.
+            return other.sample.mostRows(row -> best.separator.firstIn(row) >= 2
+                    && row.cell(best.separator.firstIn(row)).charAt(0) != best.separator.character);
+        }
+        // The numbers may be groups of digits, as in a card's, unless the comma is in a fraction or in attributes.
+        return best.separator == SPACE
+                && best.sample.mostRows(row -> other.separator.firstIn(row) >= 0
+                        && !Sample.isNumber(row.cell(other.separator.firstIn(row)))
+                        && !Dates.looksLikeDate(row.cell(2))
+                        && !row.cell(2).startsWith("{"));
+    }
+
+    /** Returns the first cell that holds this separator, or -1. */
+    private int firstIn(Sample.Line row) {
+        return IntStream.range(0, row.width())
+                .filter(cell -> row.cell(cell).indexOf(character) >= 0)
+                .findFirst()
+                .orElse(-1);
+    }
+
+    private static boolean isCutInsideATime(Sample.Line row) {
+        return row.cell(0).matches(".*[0-9][-/.][0-9]+") && row.cell(1).matches("[0-9]{1,2}:[0-9]{2}.*");
     }
 }

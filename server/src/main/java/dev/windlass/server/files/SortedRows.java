@@ -6,9 +6,11 @@ import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -19,20 +21,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file's links, or a job's records, taken in the order of their windows and, within a window, of their lines.
+ * Files follow each other in the order of a hash of their content, which no spelling of their names changes.
  *
  * <p>This is a merge sort: runs of a bounded size are sorted and spooled, and only one block of each is then in memory.
  * The order does not depend on the size of the runs, so the same file always gives the same sequence.
  */
 public final class SortedRows implements AutoCloseable {
     static final int BLOCK_ROWS = 2_048;
+    private static final int LEAST_BLOCK_ROWS = 64;
     static final long RUN_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     private final int width;
     private final long windowMillis;
     private final long runBytes;
     private final Spool spool = new Spool();
-    private final Queue<Run> runs =
-            new PriorityQueue<>(Comparator.<Run>comparingLong(run -> run.window).thenComparingInt(run -> run.number));
+    private final List<Content> files = new ArrayList<>(List.of(new Content(0)));
+
+    /** Runs join the queue only when all are made, since their order needs their files' hashes. */
+    private final List<Run> made = new ArrayList<>();
+
+    private final Queue<Run> runs = new PriorityQueue<>(Comparator.<Run>comparingLong(run -> run.window)
+            .thenComparing(run -> run.file, Content.ORDER)
+            .thenComparingInt(run -> run.number));
     private Rows unsorted;
 
     /** Takes turns with {@link #unsorted}, since memory that the process has not used yet costs more than the copying. */
@@ -42,8 +52,6 @@ public final class SortedRows implements AutoCloseable {
     private CompletableFuture<?> spilling = CompletableFuture.completedFuture(null);
 
     private long size;
-    private long hashHigh;
-    private long hashLow;
 
     SortedRows(int width, long windowMillis, long runBytes) {
         this.width = width;
@@ -53,32 +61,41 @@ public final class SortedRows implements AutoCloseable {
         this.runBytes = runBytes;
     }
 
+    /** Says that the links which follow are another file's. */
+    void startFile() {
+        if (files.getLast().hasLinks) {
+            spill();
+            files.add(new Content(files.size()));
+        }
+    }
+
     /** Copies in links. All are added before any is taken. */
     void add(Rows links) {
+        Content file = files.getLast();
         for (int row = 0; row < links.size(); row++) {
             for (int field = 0; field < Math.min(width, LinkRows.WIDTH); field++) {
-                hash(links.get(row, field));
+                file.hash(links.get(row, field));
             }
             if (links.bytesLength(row) > 0) {
-                hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
+                file.hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
             }
         }
         size += links.size();
         unsorted.addRange(links, 0, links.size());
         if (unsorted.encodedBytes() >= runBytes) {
-            Futures.resultOf(spilling);
-            Rows full = unsorted;
-            unsorted = spilled;
-            unsorted.truncate(0);
-            unsorted.reserve(full.size());
-            spilled = full;
-            spilling = CompletableFuture.runAsync(() -> addRun(full, /* spill= */ true));
+            spill();
         }
     }
 
-    private void hash(long value) {
-        hashLow = Keys.mix(hashLow + 1) ^ value;
-        hashHigh = Keys.mix(hashHigh + hashLow);
+    private void spill() {
+        Futures.resultOf(spilling);
+        Rows full = unsorted;
+        Content file = files.getLast();
+        unsorted = spilled;
+        unsorted.truncate(0);
+        unsorted.reserve(full.size());
+        spilled = full;
+        spilling = CompletableFuture.runAsync(() -> addRun(full, file, /* spill= */ true));
     }
 
     /** Returns how many links there were before any was taken. */
@@ -88,16 +105,30 @@ public final class SortedRows implements AutoCloseable {
 
     /** Returns a 128-bit hash of the links and their order in the file, which is the same however they were spelled. */
     public String fingerprint() {
-        return HexFormat.of().toHexDigits(hashHigh) + HexFormat.of().toHexDigits(hashLow);
+        List<Content> filled = files.stream()
+                .filter(file -> file.hasLinks)
+                .sorted(Content.ORDER)
+                .toList();
+        if (filled.size() == 1) {
+            return filled.getFirst().hex();
+        }
+        Content all = new Content(0);
+        for (Content file : filled) {
+            all.hash(file.high);
+            all.hash(file.low);
+        }
+        return all.hex();
     }
 
     public boolean hasNext() {
         Futures.resultOf(spilling);
         spilled.clear();
         if (!unsorted.isEmpty()) {
-            addRun(unsorted, /* spill= */ false);
+            addRun(unsorted, files.getLast(), /* spill= */ false);
             unsorted.clear();
         }
+        runs.addAll(made);
+        made.clear();
         return !runs.isEmpty();
     }
 
@@ -123,13 +154,18 @@ public final class SortedRows implements AutoCloseable {
         }
     }
 
-    private void addRun(Rows links, boolean spill) {
+    private void addRun(Rows links, Content file, boolean spill) {
         int count = links.size();
+        if (count == 0) {
+            return;
+        }
+        // Each file is a run at least, and thousands of small ones must not all be in memory whole.
+        int blockRows = Math.clamp(count / LEAST_BLOCK_ROWS, LEAST_BLOCK_ROWS, BLOCK_ROWS);
         long[] order = orderOf(links);
-        Run run = new Run(runs.size());
+        Run run = new Run(file, made.size());
         Rows reused = new Rows(width);
-        for (int from = 0; from < count; from += BLOCK_ROWS) {
-            int to = Math.min(count, from + BLOCK_ROWS);
+        for (int from = 0; from < count; from += blockRows) {
+            int to = Math.min(count, from + blockRows);
             Rows block = spill ? reused : new Rows(width, to - from);
             block.truncate(0);
             if (order == null) {
@@ -142,7 +178,7 @@ public final class SortedRows implements AutoCloseable {
             run.blocks.add(spill ? spool.write(block) : () -> block);
         }
         run.moveTo(0);
-        runs.add(run);
+        made.add(run);
     }
 
     /** Returns the rows' numbers in the order of their windows, or null if that is the order they are in. */
@@ -167,15 +203,43 @@ public final class SortedRows implements AutoCloseable {
         spool.close();
     }
 
+    /** A hash of one file's links. */
+    private static final class Content {
+        static final Comparator<Content> ORDER = Comparator.<Content>comparingLong(file -> file.high)
+                .thenComparingLong(file -> file.low)
+                .thenComparingInt(file -> file.number);
+
+        final int number;
+        boolean hasLinks;
+        long high;
+        long low;
+
+        Content(int number) {
+            this.number = number;
+        }
+
+        void hash(long value) {
+            hasLinks = true;
+            low = Keys.mix(low + 1) ^ value;
+            high = Keys.mix(high + low);
+        }
+
+        String hex() {
+            return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+        }
+    }
+
     /** Sorted blocks, and the place of the next link in them. */
     private final class Run {
+        final Content file;
         final int number;
         final Queue<Supplier<Rows>> blocks = new ArrayDeque<>();
         Rows block = new Rows(width);
         int position;
         long window;
 
-        Run(int number) {
+        Run(Content file, int number) {
+            this.file = file;
             this.number = number;
         }
 

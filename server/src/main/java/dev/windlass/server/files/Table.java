@@ -6,7 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An open file of any format, which is read once from its start to its end. */
 interface Table extends Closeable {
-    Layout layout();
+    /** Tells whether the file is empty, or has only spaces and line ends. */
+    boolean isBlank();
+
+    /** Tells whether the columns have names, as far as is known so far. */
+    boolean hasHeader(Header finder);
+
+    /** Settles the layout, before any rows are asked for. */
+    Layout layout(Header finder);
 
     /**
      * Returns the next rows, or null at the end of the file. Later ones are read ahead, so every call must have the same

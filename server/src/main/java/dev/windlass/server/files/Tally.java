@@ -62,6 +62,10 @@ public final class Tally {
         files.add(new File(name, wordForRow));
     }
 
+    boolean hasSeveralFiles() {
+        return severalFiles;
+    }
+
     /** Returns what is added to a line of the file being read to give its place among all files. */
     long startOfFile() {
         return (files.size() - 1) * PLACES_PER_FILE;

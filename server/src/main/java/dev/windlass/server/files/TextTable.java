@@ -1,5 +1,8 @@
 package dev.windlass.server.files;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.windlass.server.CommandFailure;
 import dev.windlass.server.Futures;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -27,27 +30,52 @@ final class TextTable implements Table {
 
     private final TextInput input;
     private final Lines start;
-    private final Layout layout;
     private final ThreadFactory threads = Thread.ofPlatform().daemon().factory();
     private final ExecutorService decoder = Executors.newSingleThreadExecutor(threads);
     private final ExecutorService parsers = Executors.newFixedThreadPool(THREADS, threads);
     private final Queue<Pending> pending = new ArrayDeque<>();
+    private @Nullable Layout layout;
+    private @Nullable HiddenRows hidden;
     private Section.@Nullable Unfinished unfinished;
 
-    TextTable(String file, Header header) throws IOException {
-        input = new TextInput(file, header.options());
+    TextTable(String file, FileOptions options) throws IOException {
+        input = new TextInput(file, options);
         start = input.start();
-        layout = Layout.detect(start, header);
     }
 
     @Override
-    public Layout layout() {
+    public boolean isBlank() {
+        return start.text().length() < TextInput.SECTION_CHARS && start.text().isBlank();
+    }
+
+    @Override
+    public boolean hasHeader(Header finder) {
+        try {
+            Layout alone = Layout.detect(start, finder);
+            layout = alone.names().isEmpty() ? null : alone;
+        } catch (CommandFailure unclear) {
+            // Another file's header may settle it. If none does, it is thrown again.
+            layout = null;
+        }
+        return layout != null;
+    }
+
+    @Override
+    public Layout layout(Header finder) {
+        if (layout == null) {
+            layout = Layout.detect(start, finder);
+        }
         return layout;
     }
 
     @Override
     public @Nullable Section next(Section.Reader reader, int width) {
-        Function<Lines, Section> parser = lines -> Section.of(lines, layout, width, reader);
+        Layout settled = requireNonNull(layout);
+        if (pending.isEmpty() && settled.separator() != null) {
+            hidden = new HiddenRows(settled, settled.separator(), reader.columns(), reader.ids());
+        }
+        HiddenRows check = hidden;
+        Function<Lines, Section> parser = lines -> Section.of(lines, settled, width, reader, check);
         while (pending.size() < AHEAD) {
             CompletableFuture<Lines> lines = pending.isEmpty()
                     ? CompletableFuture.completedFuture(start)

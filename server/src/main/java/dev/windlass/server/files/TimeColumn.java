@@ -6,11 +6,15 @@ import dev.windlass.server.text.Excerpts;
 import dev.windlass.server.text.IsoTimes;
 import dev.windlass.server.text.Times;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 
 /** Reads the times of one column, as numbers or as dates. */
 final class TimeColumn {
@@ -27,6 +31,12 @@ final class TimeColumn {
     private final boolean numbersAreDates;
     private final boolean unitIsKnown;
 
+    /** Whether the first times are all 0, which shows no unit. */
+    private final boolean onlyZeros;
+
+    /** The length of a time of day that is written as digits, with the zeros that may have been dropped before it. */
+    private final int clockDigits;
+
     /** The columns of accounts whose ids mostly have digits. */
     private final List<Integer> numberedIds;
 
@@ -41,13 +51,18 @@ final class TimeColumn {
         timeOfDay = columns.of(Role.TIME_OF_DAY);
         important = timing != Timing.UNIMPORTANT;
         numberedIds = Stream.of(columns.of(Role.SRC), columns.of(Role.DST))
-                .filter(id -> layout.body().mostly(id, TimeColumn::hasDigit))
+                .filter(id -> layout.body().mostly(id, Sample::hasDigit))
                 .toList();
         List<String> values = layout.body().values(column);
         mayBeEmpty = values.isEmpty() && timing != Timing.REQUIRED;
         Optional<TimeScale> stated =
                 Optional.ofNullable(options.timeScale).or(() -> TimeScale.ofName(columns.nameOf(Role.TIME)));
-        List<String> sampled = values.stream().filter(Sample::isNumber).toList();
+        // Zeros stand for no time as often as for the first, and are the same in every unit.
+        List<String> telling =
+                values.stream().filter(value -> !value.matches("0+")).toList();
+        onlyZeros = stated.isEmpty() && telling.isEmpty() && !values.isEmpty();
+        List<String> sampled =
+                (onlyZeros ? values : telling).stream().filter(Sample::isNumber).toList();
         boolean exported =
                 columns.nameOf(Role.KIND).equals("kind") && sampled.stream().allMatch(TimeScale::couldBeExported);
         boolean own = columns.haveOwnNames() && (exported || TimeScale.areSmallAndWhole(sampled));
@@ -55,19 +70,35 @@ final class TimeColumn {
         // Only a replay that counts from 0 has times of any size. Elsewhere, one of another size is a mistake.
         boolean replay = own && sampled.stream().anyMatch(time -> !TimeScale.MS.isRecent(TimeScale.magnitude(time)));
         unitIsKnown = scale.isPresent();
-        numbersAreDates =
-                stated.isEmpty() && !values.isEmpty() && values.stream().allMatch(Dates::looksLikeDigitsOfDate);
-        numbers =
-                new NumericTimes(scale.orElse(TimeScale.MS), stated.isEmpty() && unitIsKnown && !replay, options.zone);
+        boolean couldBeDates = mostly(telling, Dates::couldBeDigitsOfDate)
+                || (!exported && mostly(telling, Dates::couldBeShortDigitsOfDate));
+        numbersAreDates = stated.isEmpty()
+                && (mostly(telling, Dates::looksLikeDigitsOfDate) || (couldBeDates && options.dateOrder != null));
+        if (couldBeDates && !numbersAreDates && stated.isEmpty() && important) {
+            throw new CommandFailure("times such as %s could be dates, or count from 1970. Add --date-order ymd, dmy or"
+                            .formatted(Excerpts.quote(telling.getFirst()))
+                    + " mdy if they are dates, or else --time-unit s or --time-unit ms");
+        }
+        zone = options.zoneOrUtc();
+        numbers = new NumericTimes(scale.orElse(TimeScale.MS), stated.isEmpty() && unitIsKnown && !replay, zone);
         dates = new Dates(values, options);
-        zone = options.zone;
+        int longest = layout.body().values(timeOfDay).stream()
+                .filter(Dates::looksLikeDigitsOfClock)
+                .mapToInt(String::length)
+                .max()
+                .orElse(0);
+        clockDigits = longest + longest % 2;
         boolean numeric = !numbersAreDates && layout.body().mostly(column, Sample::isNumber);
         String asDates = "dates, %s unless they say otherwise".formatted(zone.equals(ZoneOffset.UTC) ? "UTC" : zone);
         String form = numeric ? scale.map(unit -> unit.words).orElse("numbers of no known unit") : asDates;
         // Failing at every row would cost many times more than reading it.
         ignored = column == Columns.NONE
-                || (!important && !numeric && !layout.body().mostly(column, dates::canParse));
+                || (!important && !numeric && !numbersAreDates && !layout.body().mostly(column, dates::canParse));
         description = ignored ? "no time" : columns.describe(Role.TIME) + " as " + form;
+    }
+
+    private static boolean mostly(List<String> values, Predicate<String> test) {
+        return 2 * values.stream().filter(test).count() > values.size();
     }
 
     /**
@@ -85,18 +116,51 @@ final class TimeColumn {
             return millis;
         } catch (IllegalArgumentException | CommandFailure e) {
             // A row that ends before the time's cell, or has a word for an id too, is a title or a footer, or was cut.
-            if (important || row.cells() <= column || numberedIds.stream().anyMatch(id -> !hasDigit(row.text(id)))) {
+            if (important || row.cells() <= column || numberedIds.stream().anyMatch(id -> !row.hasDigit(id))) {
                 throw e;
             }
             return 0;
         }
     }
 
-    private static boolean hasDigit(String text) {
-        return text.chars().anyMatch(Character::isDigit);
+    private long parse(Row row) {
+        if (timeOfDay == Columns.NONE) {
+            return parseAlone(row);
+        }
+        String date = row.text(column).strip();
+        if (date.isEmpty() || (Sample.isNumber(date) && !Dates.looksLikeDigitsOfDate(date))) {
+            date = dayAt(parseAlone(row), date);
+        }
+        return Times.parseWithinJdkLimits(Dates.withTimeOfDay(date, clockOf(row)), dates::parse);
     }
 
-    private long parse(Row row) {
+    private String dayAt(long millis, String text) {
+        return Stream.of(zone, ZoneOffset.UTC)
+                .map(Instant.ofEpochMilli(millis)::atZone)
+                .filter(time -> time.toLocalTime().equals(LocalTime.MIDNIGHT))
+                .map(time -> time.toLocalDate().toString())
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "the date " + Excerpts.quote(text) + " has a time of day of its own"));
+    }
+
+    private String clockOf(Row row) {
+        String clock = row.text(timeOfDay).strip();
+        if (clock.isEmpty()) {
+            throw new IllegalArgumentException("the time of day is missing");
+        }
+        if (clockDigits == 0 || !Dates.looksLikeDigitsOfClock(clock)) {
+            return clock;
+        }
+        if (clock.length() > clockDigits) {
+            throw new CommandFailure("line %d: the time of day %s has more digits than the first rows' have."
+                            .formatted(row.line(), Excerpts.quote(clock))
+                    + " Export them with their leading zeros");
+        }
+        return Dates.clockOfDigits(StringUtils.leftPad(clock, clockDigits, '0'));
+    }
+
+    private long parseAlone(Row row) {
         int offset = row.offset(column);
         int length = row.length(column);
         long millis = numbersAreDates ? -1 : numbers.parsePlain(row.bytes(), offset, length);
@@ -111,16 +175,15 @@ final class TimeColumn {
         if (text.isEmpty()) {
             throw new IllegalArgumentException("the time is missing");
         }
-        if (timeOfDay != Columns.NONE && !text.contains(":")) {
-            text += " " + row.text(timeOfDay);
+        if (!Sample.isNumber(text)) {
+            return Times.parseWithinJdkLimits(text, dates::parse);
         }
-        return !numbersAreDates && Sample.isNumber(text)
-                ? ifUnitIsKnown(numbers.parse(text), row)
-                : Times.parseWithinJdkLimits(text, dates::parse);
+        return numbersAreDates ? dates.parseDigits(text) : ifUnitIsKnown(numbers.parse(text), row);
     }
 
     private long ifUnitIsKnown(long millis, Row row) {
-        if (!unitIsKnown && important && TimeScale.magnitude(row.text(column).strip()) >= harmlessBelow) {
+        boolean unclear = !unitIsKnown || (onlyZeros && !TimeScale.couldBeExported(row.text(column)));
+        if (unclear && important && TimeScale.magnitude(row.text(column).strip()) >= harmlessBelow) {
             throw new CommandFailure("line %d: the time %s could count seconds, milliseconds or a spreadsheet's days."
                             .formatted(row.line(), Excerpts.quote(row.text(column)))
                     + " Add --time-unit s, --time-unit ms or --time-unit excel, or --time none if it is no time");

@@ -2,6 +2,8 @@ package dev.windlass.server.files;
 
 import dev.windlass.server.text.Times;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -29,7 +31,8 @@ enum TimeScale {
         this.words = words;
         this.millis = new BigDecimal(millis);
         roughMillis = Double.parseDouble(millis);
-        columnNames = "(?i)(.*([^a-z]|time|stamp|epoch|unix)|ts)?(" + words + "|" + abbreviations + ")\\W*";
+        columnNames = "(?i)(?!.*(time|stamp|epoch)s\\W*$)(.*([^a-z]|time|stamp|epoch|unix)|ts)?(" + words + "|"
+                + abbreviations + ")\\W*";
     }
 
     /** Returns the scale that a column's name gives, as time_ms does. */
@@ -68,6 +71,27 @@ enum TimeScale {
 
     static boolean looksLikeUnixTime(String value) {
         return Sample.isNumber(value) && Stream.of(S, MS, US, NS).anyMatch(scale -> scale.isRecent(magnitude(value)));
+    }
+
+    /** Links have happened already, whereas ten digits of a phone number mostly give a time far ahead. */
+    static boolean looksLikePastUnixTime(String value) {
+        double soon = (double) Instant.now().plus(Duration.ofDays(365)).toEpochMilli();
+        return looksLikeUnixTime(value)
+                && Stream.of(S, MS, US, NS)
+                        .anyMatch(scale ->
+                                scale.isRecent(magnitude(value)) && magnitude(value) * scale.roughMillis < soon);
+    }
+
+    /** Tells whether a number could be a date at midnight, as a Unix time or in a spreadsheet. */
+    static boolean looksLikeWholeDays(String number) {
+        return Stream.of(values())
+                .anyMatch(
+                        scale -> (scale == EXCEL ? number.matches("[2-7][0-9]{4}") : scale.isRecent(magnitude(number)))
+                                && new BigDecimal(number.replace(',', '.'))
+                                                .multiply(scale.millis)
+                                                .remainder(EXCEL.millis)
+                                                .signum()
+                                        == 0);
     }
 
     boolean isRecent(double magnitude) {

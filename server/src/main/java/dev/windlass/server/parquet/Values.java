@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Spells a column's values as a CSV export of the same table would, so that both give the same links. */
@@ -80,8 +81,7 @@ final class Values {
                 case LogicalType.DateType _ -> LocalDate.ofEpochDay(value).toString();
                 case LogicalType.TimeType time ->
                     ISO_LOCAL_TIME.format(LocalTime.MIDNIGHT.plus(value, unitOf(time.unit())));
-                case LogicalType.DecimalType decimal ->
-                    BigDecimal.valueOf(value, decimal.scale()).toPlainString();
+                case LogicalType.DecimalType decimal -> spell(BigDecimal.valueOf(value, decimal.scale()));
                 case null, default -> isUnsigned(type) ? Long.toUnsignedString(value) : Long.toString(value);
             };
         };
@@ -99,13 +99,25 @@ final class Values {
         return switch (column.logicalType()) {
             case LogicalType.UuidType _ -> new UUID(value.getLong(), value.getLong()).toString();
             case LogicalType.DecimalType decimal ->
-                new BigDecimal(new BigInteger(bytes, start, end - start), decimal.scale()).toPlainString();
+                spell(new BigDecimal(new BigInteger(bytes, start, end - start), decimal.scale()));
+            case LogicalType.StringType _ ->
+                StringUtils.stripEnd(new String(bytes, start, end - start, UTF_8), padding(column));
             // Older programs write text with no type, but never at a fixed length.
             case null, default ->
                 column.type() == PhysicalType.BYTE_ARRAY
                         ? new String(bytes, start, end - start, UTF_8)
                         : HexFormat.of().formatHex(bytes, start, end);
         };
+    }
+
+    /** Text of a fixed length is filled up with zero bytes. */
+    private static String padding(ColumnSchema column) {
+        return column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY ? "\0" : "";
+    }
+
+    /** A decimal is exact, so the zeros of its scale are no sign of lost digits. */
+    private static String spell(BigDecimal number) {
+        return number.stripTrailingZeros().toPlainString();
     }
 
     private static boolean isUnsigned(@Nullable LogicalType type) {

@@ -26,11 +26,16 @@ public final class Times {
     private Times() {}
 
     /**
-     * Tells whether a file's reader would take these milliseconds for something else: a date such as 20240131, or seconds
-     * between 1980 and 2100. Only a replay whose times count from 0 has them.
+     * Tells whether a file's reader would take these milliseconds for something else: a date such as 20240131, 31012024
+     * or 202401311334, or seconds between 1980 and 2100. Only a replay whose times count from 0 has them.
      */
     public static boolean needsPadding(long millis) {
-        return (millis >= 19_000_101 && millis <= 20_991_231) || (millis >= 315_532_800 && millis < 4_102_444_800L);
+        boolean endsInAYear =
+                millis >= 10_000_000 && millis < 32_000_000 && millis % 10_000 >= 1990 && millis % 10_000 < 2070;
+        return endsInAYear
+                || (millis >= 19_000_101 && millis <= 20_991_231)
+                || (millis >= 315_532_800 && millis < 4_102_444_800L)
+                || (millis >= 190_001_010_000L && millis <= 209_912_312_359L);
     }
 
     /** Spells milliseconds for an export, with leading zeros where only those tell the unit. */
@@ -40,7 +45,7 @@ public final class Times {
 
     /** Tells whether a number has the leading zeros that {@link #spell} gives it. */
     public static boolean isPadded(String number) {
-        return number.length() == PADDED_DIGITS && number.startsWith("000");
+        return number.length() == PADDED_DIGITS && number.startsWith("0");
     }
 
     /** Does what {@link #parseMillis(String)} does for UTF-8, and makes no string for the usual spellings. */

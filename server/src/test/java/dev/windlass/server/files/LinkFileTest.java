@@ -284,6 +284,30 @@ class LinkFileTest {
     }
 
     @Test
+    void aColumnOfDebitsAndCreditsCanBeIgnored() throws IOException {
+        String text = "op,src,dst\nC,1,2\nD,2,3\n";
+
+        assertThat(Reading.of(text).told()).contains("--op none");
+        assertThat(Reading.of(text, "--op", "none").pairs()).isEqualTo("1-2 2-3");
+    }
+
+    @Test
+    void anExportWithItsNullsFirstIsReadToItsEnd() throws IOException {
+        Reading reading = Reading.timed("src,dst,time\n" + "1,,1700000000\n".repeat(40_000) + "1,2,1700000000\n");
+
+        assertThat(reading.pairs()).isEqualTo("1-2");
+        assertThat(reading.told()).contains("lines 2-40001: invalid: dst is empty");
+    }
+
+    @Test
+    void aJsonFieldThatIsNotReadMayHoldAnyCharacters() throws IOException {
+        String text =
+                "{\"src\": 1, \"dst\": 2, \"memo\": \"a\u2028b\u0085\"}\n{\"src\": 2, \"dst\": 3, \"memo\": \"\\ud83d\"}";
+
+        assertThat(Reading.of(text).pairs()).isEqualTo("1-2 2-3");
+    }
+
+    @Test
     void nanSpoilsOnlyAFieldThatIsRead() throws IOException {
         Reading reading = Reading.of("""
                 {"src": 1, "dst": 2, "amount": NaN, "limits": [-Infinity, Infinity]}

@@ -71,6 +71,28 @@ class ParquetTest {
     }
 
     @Test
+    void nestedEndsLeaveNoOtherColumnsToBeTakenForTheAccounts() throws IOException {
+        assertStops(sample("nested-ends"), "src in 'from' is nested");
+    }
+
+    @Test
+    void columnsThatAreNotReadMayHaveAnyNameAndWholeDecimalsAreIntegers() throws IOException {
+        assertThat(Reading.of(sample("odd-columns")).pairs()).isEqualTo("10-2 20-card:é 30-007");
+    }
+
+    @Test
+    void aColumnOfDocumentsIsNotSampled() throws IOException {
+        try (ParquetTable table =
+                new ParquetTable(Path.of("src/test/resources/parquet/documents.parquet"), new FileOptions())) {
+            Sample first =
+                    table.layout(new Header(new FileOptions(), List.of())).body();
+
+            assertThat(first.values(0)).hasSize(100);
+            assertThat(first.values(2)).isEmpty();
+        }
+    }
+
+    @Test
     void labelsInManyRowGroupsReadBackInOrder() throws IOException {
         String padding = "x".repeat(100);
         AccountIds accounts = new AccountIds();

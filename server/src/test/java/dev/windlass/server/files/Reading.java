@@ -38,19 +38,25 @@ record Reading(List<String> links, Rows rows, String told) {
     }
 
     private static Reading read(byte[] bytes, LinkFile.Timing timing, String... arguments) throws IOException {
+        Path file = Files.write(Files.createTempFile("links", ""), bytes);
+        try {
+            return ofFiles(List.of(file), timing, arguments);
+        } finally {
+            Files.delete(file);
+        }
+    }
+
+    static Reading ofFiles(List<Path> files, LinkFile.Timing timing, String... arguments) {
         FileOptions options = new FileOptions();
         new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
         StringWriter told = new StringWriter();
         Tally tally = new Tally(new PrintWriter(told));
-        Path file = Files.write(Files.createTempFile("links", ""), bytes);
         Rows rows = new Rows(FileLinks.WIDTH);
-        try (SortedRows sorted =
-                LinkFile.read(List.of(file.toString()), options, timing, Duration.ofDays(100_000), tally)) {
+        try (SortedRows sorted = LinkFile.read(
+                files.stream().map(Path::toString).toList(), options, timing, Duration.ofDays(100_000), tally)) {
             while (sorted.hasNext()) {
                 sorted.take(rows, Integer.MAX_VALUE);
             }
-        } finally {
-            Files.delete(file);
         }
         tally.accept(rows.size());
         tally.say(tally.summary());

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,15 @@ class TimeColumnTest {
             31.01.24 13:34                  | 2024-01-31T13:34:00Z
             31-Jan-24                       | 2024-01-31T00:00:00Z
             31-JAN-2024                     | 2024-01-31T00:00:00Z
+            2024.01.31                      | 2024-01-31T00:00:00Z
+            01.31.2024                      | 2024-01-31T00:00:00Z
+            31-JAN-24 01.34.56.000000000 PM | 2024-01-31T13:34:56Z
+            20240131T133456Z                | 2024-01-31T13:34:56Z
+            2024-01-31 01:34:56.123 PM      | 2024-01-31T13:34:56.123Z
+            1/31/2024, 1:34:56\u202fPM      | 2024-01-31T13:34:56Z
+            2024-01-31 13:34:56,789         | 2024-01-31T13:34:56.789Z
+            2024-01-31 08:34:56 America/New_York | 2024-01-31T13:34:56Z
+            2024-01-31T14:34:56+01:00[Europe/Berlin] | 2024-01-31T13:34:56Z
             January 31, 2024 13:34          | 2024-01-31T13:34:00Z
             """)
     void readsATime(String text, Instant expected) throws IOException {
@@ -131,6 +141,74 @@ class TimeColumnTest {
         assertThat(reading.pairs()).isEqualTo("1-2 2-3");
     }
 
+    /** A semicolon stands for a line end. Each file's first link is at 15:30 UTC on 15 March 2024. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            src,dst,Date,Time;1,2,2024-03-15 00:00:00.000,15:30:00         |
+            src,dst,Date,Time;1,2,2024-03-15T00:00:00+01:00,16:30:00       |
+            src,dst,Date,Time;1,2,3/15/2024 12:00:00 AM,3:30 PM            |
+            src,dst,Date,Time;1,2,1710460800000,15:30:00                   |
+            src,dst,Date,Time;1,2,20240315,15:30:00                        |
+            src,dst,booking_time,booking_date;1,2,15:30:00,2024-03-15      |
+            src,dst,time,duration;1,2,2024-03-15 15:30,24:48               |
+            1 2 03/15/2024 03:30 PM                                        |
+            1 2 2024-03-15 07:30:00 -0800                                  |
+            date time src dst n;2024-03-15 15:30:00 1 2 9                  |
+            src,dst,timestamps;1,2,1710516600000                           | --time timestamps
+            src,dst,time;1,2,20240315153000;3,4,00000000                   |
+            src,dst,time;1,2,1710516600;3,4,0;3,4,0                        |
+            src,dst,time;1,2,24.03.15 15:30                                | --date-order ymd
+            src,dst,time;1,2,2024-03-15 10:30 EST                          | --zone America/New_York
+            """)
+    void allOfATimeIsUsed(String lines, @Nullable String options) throws IOException {
+        Reading reading =
+                Reading.timed(lines.replace(';', '\n'), options == null ? new String[0] : options.split(" ", -1));
+
+        assertThat(reading.links()).first().isEqualTo("1|2|1710516600000|");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            src,dst,date,time;1,2,2024-03-15,153000                        | --time-of-day | --time date --time-of-day time
+            src,dst,date,hhmm;1,2,2024-03-15,1530;3,4,2024-03-15,930       | --time-of-day | --time-of-day hhmm
+            src,dst,Uhrzeit,Datum;1,2,15:30,15.03.2024                     | --time-of-day | --time-of-day Uhrzeit
+            src,dst,date,start,end;1,2,2024-03-15,15:30,16:00              | --time-of-day | --time-of-day start
+            src,dst,date,executed_at;1,2,2024-03-15,2024-03-15 15:30       | 'executed_at' | --time executed_at
+            src,dst,booked_ts,sender_dob;1,2,1710516600,1980-01-01         | --time        | --time booked_ts
+            src,dst,time,timezone;1,2,2024-03-15 16:30,Europe/Berlin       | --zone        | --zone Europe/Berlin
+            1 2 2024-03-15 05:30:00 -1000                                  | --zone        | --zone=-10:00
+            src,dst,time,kind;1,2,202403151530,                            | --date-order  | --date-order ymd
+            src,dst,time;1,2,24.03.15 15:30;3,4,24.03.16 15:30             | --date-order  | --date-order ymd
+            """)
+    void aTimeThatMayHaveMorePartsStopsUntilAnOptionSettlesIt(String lines, String cause, String options)
+            throws IOException {
+        String text = lines.replace(';', '\n');
+
+        assertThatThrownBy(() -> Reading.timed(text)).hasMessageContaining(cause);
+        assertThat(Reading.timed(text, options.split(" ", -1)).links()).first().isEqualTo("1|2|1710516600000|");
+        assertThat(Reading.of(text).pairs()).startsWith("1-2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2024031500, ymd", "240315, ymd", "15032024, dmy", "03152024, mdy", "20240315000000000, ymd"})
+    void digitsThatCouldBeADateOrACountNeedAnOption(String digits, String order) throws IOException {
+        assertThatThrownBy(() -> times(List.of(digits))).hasMessageContaining("--date-order", "--time-unit");
+        assertThat(times(List.of(digits), "--date-order", order)).containsExactly(millis("2024-03-15T00:00:00Z"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"00000000", "99999999", "7"})
+    void oneOddValueAmongDatesOfDigitsRefusesOnlyItsRow(String odd) throws IOException {
+        assertThat(times(List.of("20240315", odd, "20240316")))
+                .containsExactly(millis("2024-03-15T00:00:00Z"), millis("2024-03-16T00:00:00Z"));
+    }
+
+    @Test
+    void firstTimesThatAreAllZeroShowNoUnit() {
+        assertThatThrownBy(() -> Reading.timed("src,dst,time\n" + "1,2,0\n".repeat(3_000) + "1,2,1710516600"))
+                .hasMessageContaining("--time-unit s");
+    }
+
     @Test
     void aRowThatEndsBeforeItsTimeWasCutShort() throws IOException {
         assertThat(Reading.of("src,dst,time\n1,2,1700000000\n2,3").told()).contains("line 3: invalid", "1 accepted");
@@ -181,7 +259,7 @@ class TimeColumnTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"20", "59.999", "59999", "30000000000", "202401311334"})
+    @ValueSource(strings = {"20", "59.999", "59999", "30000000000"})
     void aNumberThatIsNoUnixTimeNeedsItsUnit(String text) {
         assertThatThrownBy(() -> Reading.timed("from,to,time\n1,2,0\n1,2," + text))
                 .hasMessageContaining("line 3: the time '" + text + "'")

@@ -63,6 +63,40 @@ class TwoReadingsTest {
             acct_2023,acct_2024/acct_2023x,2   | a header or a link          | --header                    | acct_2023x-2
             :START_ID(A),:END_ID(B),time/1,1,0 | two kinds of id             | --src-prefix a              | a1-1
             V1,V2,V3/20,5,6/40,6,7             | --src and --dst             | --src V2 --dst V3           | 5-6 6-7
+            account_id,counterparty_id,source,time/1,2,web,0/3,4,app,0 | --src and --dst | --src 1 --dst 2          | 1-2 3-4
+            card_id,device_hash,target/c1,d1,0/c2,d2,0 | 'device_hash'       | --src 1 --dst 2             | c1-d1 c2-d2
+            card_id,device_hash,source,target/c1,d1,web,0/c2,d2,app,0 | --src and --dst | --src 1 --dst 2  | c1-d1 c2-d2
+            account_a,account_b,origin,destination/1,2,DE,US/2,3,US,DE | 'account_a' or 'account_b' | --src 1 --dst 2 | 1-2 2-3
+            sender,counterparty,client/11,12,ios/13,14,ios | 'counterparty'  | --src 1 --dst 2             | 11-12 13-14
+            sender_iban,receiver_iban,sender_name,receiver_name/D1,D2,Al,Bo | --src and --dst | --src 1 --dst 2 | D1-D2
+            acct,peer,from,to/1,2,1700000000,1700000900 | --src and --dst    | --src 1 --dst 2             | 1-2
+            sender,receiver,account,counterparty/A Lee,B Wu,1,2 | --src and --dst | --src 3 --dst 4        | 1-2
+            customer_id,card_hash,ip/c1,h1,10.0.0.1 | 'card_hash'            | --src 1 --dst 2             | c1-h1
+            account,amount,time/1,50,0/2,70,0  | --src and --dst             | --src 1 --dst 2             | 1-50 2-70
+            T1,11,0.5,12/T2,13,0.5,14          | --src and --dst             | --src 2 --dst 4             | 11-12 13-14
+            T1,11,4045550123/T2,12,4045550124  | --src and --dst             | --src 2 --dst 3             | 11-4045550123 12-4045550124
+            c1 c2 {'w': 1, 'k': 2}/c2 c3 {'w': 1, 'k': 2} | --separator space | --separator space          | c1-c2 c2-c3
+            c1 c2 0,5/c2 c3 1,5                | --separator space           | --separator space           | c1-c2 c2-c3
+            555 01 00,d1/555 01 01,d2          | --separator comma           | --separator comma           | 555 01 00-d1 555 01 01-d2
+            a~b~2024-01-01 10:00/b~c~2024-01-01 11:00 | Convert it           | --separator space --src 1 --dst 2 | a~b~2024-01-01-10:00 b~c~2024-01-01-11:00
+            src;dst;memo/1;2;"Thanks/2;3;x/3;4;27" | line 3, '2,3,x', could be a row | --no-quotes         | 1-2 2-3 3-4
+            src;dst;memo/1;2;"/2;3;"           | --no-quotes                 | --quotes                    | 1-2
+            src;dst;memo/1;2;"a" b             | --no-quotes                 | --no-quotes                 | 1-2
+            ref,src,dst,note/a,1,2,x/#1,2,3,   | line 3, '#1,2,3', could be a comment | --no-comments      | 1-2 2-3
+            ref,src,dst/a,1,2/# 12 rent,2,3    | a comment or a row          | --no-comments               | 1-2 2-3
+            ref,src,dst/a,1,2/% of turnover,2,3 | a comment or a row         | --no-comments               | 1-2 2-3
+            ref,src,dst/a,1,2/#,2,3            | a comment or a row          | --comments                  | 1-2
+            src,dst,n/1,2,x/#3,4,              | a comment or a row          | --no-comments               | 1-2 #3-4
+            c1,c2/src,dst,time/c3,c4,0         | a title or a link           | --skip-lines 1              | c3-c4
+            6 3/1 2/3 4/5 6                    | count the accounts          | --skip-lines 1              | 1-2 3-4 5-6
+            6 3/1 2/3 4/5 6                    | --no-header                 | --no-header                 | 6-3 1-2 3-4 5-6
+            0,1/ann,bob/bob,cy                 | a header or a link          | --header                    | ann-bob bob-cy
+            0,1,2/5,6,1700000000/6,7,1700000001 | a header or a link         | --skip-lines 1                 | 5-6 6-7
+            Zahler,Empfaenger/ann,bob/bob,cy   | a header or a link          | --skip-lines 1              | ann-bob bob-cy
+            src,dst/1,2/3,4/5,6/TRAILER,3      | a footer                    | --missing-id TRAILER        | 1-2 3-4 5-6
+            1 2/3 4/5 6/3 rows                 | --allow-id rows             | --allow-id rows             | 1-2 3-4 5-6 3-rows
+            1,2/3,-1/4,-1/5,-1/6,-1/7,-1       | a missing one               | --missing-id=-1             | 1-2
+            1,2/3,-1/4,-1/5,-1/6,-1/7,-1       | --allow-id=-1               | --allow-id=-1               | 1-2 3--1 4--1 5--1 6--1 7--1
             {"src": 1, "dst": 2.0}             | reformatted                 | --literal-ids               | 1-2.0
             """)
     void stopsUntilAnOptionSettlesIt(String lines, String cause, String options, String links) throws IOException {
@@ -99,6 +133,15 @@ class TwoReadingsTest {
             1 2/2 3/(2 rows)                   | 1-2 2-3
             1,2,0.5/2,3,/3,4,                  | 1-2 2-3 3-4
             % sym weighted/1 2 3/2 3 1/3 1 2   | 1-2 2-3 3-1
+            txn_id,from,to,amount,memo/t1,1,2,5,rent/t2,2,3,7,car | 1-2 2-3
+            payer,payee,payer_country,payee_country/1,2,DE,US/2,3,US,DE | 1-2 2-3
+            sender,receiver,device_id,ip/1,2,d1,10.0.0.1 | 1-2
+            customer_id,device_id,browser/c1,d1,edge/c2,d2,edge | c1-d1 c2-d2
+            user1,user2,from,to/1,2,2024-01-01,2024-02-01 | 1-2
+            ref,src,dst/a,1,2/# a note, with, commas | 1-2
+            src,dst,memo/1,2,"Flat 1/Mill Lane, Leeds, UK" | 1-2
+            0,1/1,2/2,3                        | 0-1 1-2 2-3
+            src,dst/1,2/3,4/5,6/7,cash         | 1-2 3-4 5-6 7-cash
             ann,bob,card/bob,cy,wire           | ann-bob bob-cy
             """)
     void oneReadingNeedsNoOption(String lines, String links) throws IOException {
@@ -156,6 +199,13 @@ class TwoReadingsTest {
         assertThatThrownBy(() -> Reading.of(start + "7,900001.0\n" + start))
                 .hasMessageContaining("line 100002: the id");
         assertThatThrownBy(() -> Reading.of(start + "card_id,user_id\n")).hasMessageContaining("another header");
+    }
+
+    @Test
+    void twoKindsOfTextIdsThatMeetOnlyAfterTheSampleStopTheFile() {
+        String start = "customer,device\n" + rows(row -> "a" + row + ",b" + row);
+
+        assertThatThrownBy(() -> Reading.of(start + "b7,b8\n")).hasMessageContaining("two kinds of id");
     }
 
     private static String rows(IntFunction<String> row) {

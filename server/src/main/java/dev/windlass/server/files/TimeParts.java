@@ -1,0 +1,138 @@
+package dev.windlass.server.files;
+
+import dev.windlass.server.CommandFailure;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Looks for more of a link's time in the other columns, so that all of it is used or the command stops. */
+final class TimeParts {
+    private static final Pattern NAME_OF_A_TIME = Pattern.compile(".*(time|ts|stamp|epoch|date|edat|edon)(utc|m?s)?");
+    private static final Pattern NAME_OF_A_CLOCK =
+            Pattern.compile(".*(time|hour|hhmm|hhmmss|zeit|heure|hora)(ofday|utc)?");
+    private static final Pattern NAME_OF_A_SPAN = Pattern.compile(".*(duration|elapsed|length|wait|delay|spent).*");
+    private static final Pattern NAME_OF_A_ZONE =
+            Pattern.compile(".*(timezone|utcoffset|gmtoffset)(id|name)?|tz(offset)?");
+    private static final Pattern ZONE = Pattern.compile("[-+](0[0-9]|1[0-4]):?(00|30|45)|[ECMP][SD]T|[CEW]ES?T|[BIJ]ST"
+            + "|(Africa|America|Asia|Australia|Europe|Pacific|US)/.*");
+
+    private final Columns columns;
+    private final Sample body;
+    private final FileOptions options;
+    private final int time;
+
+    TimeParts(Columns columns, Layout layout) {
+        this.columns = columns;
+        body = layout.body();
+        options = layout.options();
+        time = columns.of(Role.TIME);
+    }
+
+    void join() {
+        if (options.timeOfDay == null) {
+            findTimeOfDay();
+        }
+        if (options.time == null) {
+            refuseOtherTimes();
+            refuseAny(
+                    columns.free(column -> body.mostly(column, value -> value.matches("(?i)[AP]M"))),
+                    "AM or PM for the time. Convert the file so that they stand together, or choose with --time");
+        }
+        boolean local = !columns.holdsUnixTimes(time)
+                && body.mostly(time, value -> Dates.looksLikeAnyDate(value) && !Dates.hasZone(value))
+                && !body.mostly(columns.of(Role.TIME_OF_DAY), Dates::hasZone);
+        if (local && options.zone == null) {
+            refuseAny(
+                    columns.free(this::holdsZones),
+                    "the zone of the times. Convert the file so that each time has its offset, or add --zone Z if all"
+                            + " are in one zone, such as UTC");
+        }
+    }
+
+    private void findTimeOfDay() {
+        boolean dateChosenAlone =
+                options.time != null && columns.free(this::holdsDays).isEmpty();
+        List<Integer> clocks = columns.free(this::couldHoldTimesOfDay);
+        if (clocks.isEmpty() || dateChosenAlone) {
+            return;
+        }
+        if (!body.mostly(time, Dates::looksLikeWholeDay)) {
+            // A local midnight that was written in UTC.
+            if (body.mostly(time, Dates::isOnTheHour) && body.values(time).size() > 1 && startsDaysAlike()) {
+                throw unclear(clocks);
+            }
+            return;
+        }
+        if (clocks.size() > 1 || options.time != null || !belongsToTheDate(clocks.getFirst())) {
+            throw unclear(clocks);
+        }
+        columns.take(Role.TIME_OF_DAY, clocks.getFirst());
+    }
+
+    /** Midnight is at one hour of UTC in winter and at another in summer. */
+    private boolean startsDaysAlike() {
+        return body.values(time).stream().map(Dates::clockOf).distinct().count() <= 2;
+    }
+
+    private boolean holdsDays(int column) {
+        return body.mostly(column, Dates::looksLikeAnyDate);
+    }
+
+    private boolean couldHoldTimesOfDay(int column) {
+        String name = Role.plain(columns.nameOf(column));
+        boolean digits = NAME_OF_A_CLOCK.matcher(name).matches() && body.mostly(column, Dates::looksLikeDigitsOfClock);
+        return !NAME_OF_A_SPAN.matcher(name).matches() && (digits || body.mostly(column, Dates::looksLikeTimeOfDay));
+    }
+
+    /** A duration looks the same, so the column must be named as the date's time, or follow the date with no other name. */
+    private boolean belongsToTheDate(int column) {
+        String name = Role.plain(columns.nameOf(column));
+        boolean named = Role.TIME.isCalled(name)
+                || name.equals(Role.plain(columns.nameOf(time)).replace("date", "time"));
+        boolean follows = column == time + 1
+                && (name.isEmpty() || NAME_OF_A_CLOCK.matcher(name).matches());
+        return body.mostly(column, Dates::looksLikeTimeOfDay) && (named || follows);
+    }
+
+    private CommandFailure unclear(List<Integer> clocks) {
+        return new CommandFailure("the time of day for %s could be in %s. Name its column with --time-of-day,"
+                        .formatted(columns.describe(time), columns.describe(clocks))
+                + " or add --time-of-day none");
+    }
+
+    /** A column that has only a part of the time gives way to one that may have more. */
+    private void refuseOtherTimes() {
+        boolean onlyDays = body.mostly(time, Dates::looksLikeWholeDay) && columns.of(Role.TIME_OF_DAY) == Columns.NONE;
+        boolean noDays = body.mostly(time, Dates::looksLikeDigitsOfClock);
+        List<Integer> fuller =
+                columns.free(column -> (noDays && holdsDays(column)) || (onlyDays && holdsMoments(column)));
+        if (!fuller.isEmpty()) {
+            throw new CommandFailure("the time could be in %s or %s. Choose one with --time%s"
+                    .formatted(
+                            columns.describe(time),
+                            columns.describe(fuller),
+                            noDays ? ", or name the date with --time and the time of day with --time-of-day" : ""));
+        }
+    }
+
+    private boolean holdsMoments(int column) {
+        String name = Role.plain(columns.nameOf(column));
+        boolean unix = columns.holdsUnixTimes(column)
+                && (name.isEmpty() || NAME_OF_A_TIME.matcher(name).matches());
+        return (unix || holdsDays(column)) && !body.mostly(column, Dates::looksLikeWholeDay);
+    }
+
+    private boolean holdsZones(int column) {
+        boolean named =
+                NAME_OF_A_ZONE.matcher(Role.plain(columns.nameOf(column))).matches();
+        boolean follows = column == Math.max(time, columns.of(Role.TIME_OF_DAY)) + 1
+                && !AccountNames.isOfAnAttribute(columns.nameOf(column).replaceFirst("(?i)zone$", ""));
+        return (named || (follows && body.mostly(column, ZONE.asMatchPredicate())))
+                && !body.values(column).stream().allMatch(zone -> zone.matches("(Etc/)?UTC|GMT|Z|[-+]?[0:]+"));
+    }
+
+    private void refuseAny(List<Integer> found, String what) {
+        if (!found.isEmpty()) {
+            throw new CommandFailure(columns.describe(found) + " may hold " + what);
+        }
+    }
+}

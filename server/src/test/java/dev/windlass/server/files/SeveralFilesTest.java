@@ -1,0 +1,75 @@
+package dev.windlass.server.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The files of one command are judged together. A slash stands for a line end, and a plus for the next file. */
+class SeveralFilesTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            user_a,user_b/1,2+user_a,user_b                | 1-2
+            user_a,user_b+user_a,user_b/1,2                | 1-2
+            user_a,user_b,time+user_a,user_b,time/1,2,4     | 1-2
+            +src,dst/1,2+                                  | 1-2
+            src,dst/1,2+2,3                                | 1-2 2-3
+            customer_id,card_id/1,50+CustomerID,device_id/1,90 | 1-50 1-90
+            customer_id,card_id/1,50+src,dst/1,2           | 1-2 1-50
+            """)
+    void areRead(String files, String links) throws IOException {
+        assertThat(read(files).pairs().split(" ", -1)).containsExactlyInAnyOrder(links.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            txn,from,n,to/T1,1,0.5,2+T2,ann,0.5,bob        | no header | --src 2 --dst 4 | 1-2 ann-bob
+            user,card_id/1,50+user,device_id/2,50          | two kinds | --id-prefix card_id=c | 1-c50 2-50
+            user,card_id/1,x1+user,device_id/2,x1          | two kinds | --id-prefix 1.csv:2=d | 1-x1 2-dx1
+            user,card_id/1,50+src,dst/50,51                | two kinds | --id-prefix card_id=c | 1-c50 50-51
+            card_a,card_b/1,2+device_a,device_b/2,3        | two kinds | --id-prefix card_a=c --id-prefix card_b=c | c1-c2 2-3
+            user,card/1,50+customer,card/1,51              | two kinds | --id-prefix user= --id-prefix customer= | 1-50 1-51
+            """)
+    void stopUntilAnOptionSettlesIt(String files, String cause, String options, String links) throws IOException {
+        assertThatThrownBy(() -> read(files)).hasMessageContaining(cause);
+        assertThat(read(files, options.split(" ", -1)).pairs().split(" ", -1))
+                .containsExactlyInAnyOrder(links.split(" ", -1));
+    }
+
+    @Test
+    void onePrefixForAllFilesKeepsNoKindsApart() {
+        assertThatThrownBy(() -> read("user,card/1,50+user,device/2,50", "--src-prefix=u", "--dst-prefix=d"))
+                .hasMessageContaining("two kinds");
+    }
+
+    @Test
+    void aPrefixForNoColumnIsAMistake() {
+        assertThatThrownBy(() -> read("src,dst/1,2", "--id-prefix", "card=c")).hasMessageContaining("names no column");
+    }
+
+    @Test
+    void theOrderOfLinksDoesNotDependOnTheFilesNames() throws IOException {
+        List<String> links = read("src,dst/1,2/3,4+src,dst/5,6+src,dst/7,8").links();
+
+        assertThat(read("src,dst/7,8+src,dst/5,6+src,dst/1,2/3,4").links()).isEqualTo(links);
+    }
+
+    private Reading read(String texts, String... options) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (String text : texts.split("\\+", -1)) {
+            files.add(Files.writeString(directory.resolve(files.size() + ".csv"), text.replace('/', '\n')));
+        }
+        return Reading.ofFiles(files, LinkFile.Timing.UNIMPORTANT, options);
+    }
+}
