@@ -98,6 +98,15 @@ public final class Main {
 
     /** Runs a command, and returns its exit code. Building the parsers of all the others would outlast a read. */
     public static int execute(String... arguments) {
+        // The JVM puts this for bytes that it cannot decode, so the command would act on another id.
+        for (String argument : arguments) {
+            if (argument.contains("\ufffd")) {
+                System.err.println("windlass: an argument is not text in the locale's encoding, "
+                        + System.getProperty("native.encoding")
+                        + ". Write it in UTF-8, and set LC_ALL to a locale that has it");
+                return CommandLine.ExitCode.USAGE;
+            }
+        }
         List<Class<?>> named = COMMANDS.stream()
                 .filter(command -> arguments.length > 0 && command != CommandLine.HelpCommand.class)
                 .filter(command -> command.getAnnotation(Command.class).name().equals(arguments[0]))

@@ -83,8 +83,8 @@ public record JvmSizing(List<String> ownFlags) {
         if (given.isPresent() || file.isEmpty()) {
             return given;
         }
-        return Optional.ofNullable(ConfigFile.load(Path.of(file.get())).getProperty("memory"))
-                .map(String::strip);
+        return Optional.ofNullable(ConfigFile.load(Path.of(file.get())).get("memory"))
+                .map(List::getLast);
     }
 
     private static Optional<String> option(List<String> arguments, String name) {

@@ -5,7 +5,9 @@ import dev.windlass.client.DenyList;
 import dev.windlass.client.WatchFeed;
 import dev.windlass.client.Watchlist;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
 import dev.windlass.server.CommandFailure;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +34,23 @@ public final class ListCommands {
 
         @Option(names = "--remove", paramLabel = "ID", arity = "1..*", description = "Accounts to remove.")
         List<String> removed = new ArrayList<>();
+
+        /** A token may be allowed to change a list and not to read it, and the change must not look refused then. */
+        final int printAfter(boolean changed, IntSupplier printing) {
+            try {
+                return printing.getAsInt();
+            } catch (WindlassException e) {
+                if (!changed) {
+                    throw e;
+                }
+                if (e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
+                    throw new CommandFailure(
+                            "the change is made, but the list cannot be printed: " + e.getMessage(), e);
+                }
+                err().println("The change is made. Printing the list needs the role read.");
+                return 0;
+            }
+        }
 
         final int print(List<String> accounts) {
             row("account");
@@ -58,6 +78,12 @@ public final class ListCommands {
             change(addedPrefixes, list::addPrefixes);
             change(removed, list::remove);
             change(removedPrefixes, list::removePrefixes);
+            boolean changed =
+                    Stream.of(added, addedPrefixes, removed, removedPrefixes).anyMatch(some -> !some.isEmpty());
+            return printAfter(changed, () -> print(list));
+        }
+
+        private int print(DenyList list) {
             List<String> prefixes = list.prefixes();
             if (counts || !addedPrefixes.isEmpty() || !removedPrefixes.isEmpty()) {
                 return printWithCounts(list, prefixes);
@@ -116,7 +142,9 @@ public final class ListCommands {
             if (owner != null) {
                 list.handOver(owner);
             }
-            return print(removed.isEmpty() ? list.accounts() : list.remove(removed));
+            return removed.isEmpty()
+                    ? printAfter(!added.isEmpty() || owner != null, () -> print(list.accounts()))
+                    : print(list.remove(removed));
         }
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,11 +37,38 @@ class ConfigFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"windw = 2s, windw", "window = soon, soon", "credentials =, no value", "config = other, no setting"})
+    @CsvSource({
+        "windw = 2s, windw",
+        "window = soon, soon",
+        "credentials =, no value",
+        "config = other, no setting",
+        "data = /other, more than once"
+    })
     void refusesAMistake(String line, String cause) {
         assertThatThrownBy(() -> parse(NODE + line))
                 .isInstanceOf(ParameterException.class)
                 .hasMessageContaining(cause);
+    }
+
+    @Test
+    void everyLineOfARepeatedOptionCounts() throws IOException {
+        CommandSpec node = parse(NODE + "param = a=1,2\nparam = b=3\nhttp-host = x\nhttp-host = y");
+
+        assertThat(node.findOption("param").<Map<String, String>>getValue()).isEqualTo(Map.of("a", "1,2", "b", "3"));
+        assertThat(node.findOption("http-host").<List<String>>getValue()).containsExactly("x", "y");
+    }
+
+    @Test
+    void aParameterOnTheCommandLineReplacesOnlyItsNamesake() throws IOException {
+        Path file = Files.writeString(directory.resolve("node.conf"), NODE + "param = a=1\nparam = b=1\nparam = c=1");
+
+        CommandSpec node = Main.commandLine()
+                .parseArgs("node", "--param", "a=2", "--config=" + file, "--param", "b=2")
+                .subcommand()
+                .commandSpec();
+
+        assertThat(node.findOption("param").<Map<String, String>>getValue())
+                .isEqualTo(Map.of("a", "2", "b", "2", "c", "1"));
     }
 
     private CommandSpec parse(String text) throws IOException {

@@ -147,6 +147,16 @@ class SecuredClusterIT {
     }
 
     @Test
+    void aChangeByATokenThatMayNotReadIsNotReportedAsRefused() throws IOException {
+        String secret = create("operator", "admin");
+
+        assertThat(windlassAs(secret, "deny-list", "--add", "card:junk").output())
+                .isEmpty();
+        assertThat(call(secretByRole.get("read"), "GET", "/v1/deny-list").json().toString())
+                .contains("card:junk");
+    }
+
+    @Test
     void aCommandThatDoesNotTrustTheClusterSaysSo() throws IOException {
         assertThat(Launch.start(directory, "status", "--url=https://127.0.0.1:" + cluster.port())
                         .failure())
@@ -230,13 +240,17 @@ class SecuredClusterIT {
     }
 
     private static Launch windlass(Object... arguments) throws IOException {
+        return windlassAs(firstToken("admin"), arguments);
+    }
+
+    private static Launch windlassAs(String token, Object... arguments) throws IOException {
         Map<String, String> environment = Map.of(
                 "WINDLASS_URL",
                 "https://127.0.0.1:" + cluster.port(),
                 "WINDLASS_CA",
                 "data/credentials/ca.pem",
                 "WINDLASS_TOKEN",
-                firstToken("admin"));
+                token);
         return Launch.startWith(environment, Launch.LAUNCHER, directory, arguments);
     }
 
