@@ -16,6 +16,14 @@ public interface PartitionView {
     /** Returns an archive as this window found it. */
     ArchiveView archiveBefore(ArchiveSpec spec);
 
-    /** Returns the slots of the older rows that this window wrote to, each once, always in the same order. */
-    int[] changedSlots(TableSpec spec);
+    /** Returns how many older rows this window wrote to. */
+    int changedCount(TableSpec spec);
+
+    /** Returns the slots of some of those rows. They are numbered from 0, each once, always in the same order. */
+    int[] changedSlots(TableSpec spec, int from, int to);
+
+    /** Returns the slots of all of them, which for a large window takes much of the heap. */
+    default int[] changedSlots(TableSpec spec) {
+        return changedSlots(spec, 0, changedCount(spec));
+    }
 }

@@ -128,17 +128,16 @@ public final class Pager {
 
     private Section updated(TableSpec spec) {
         TableView table = state.table(spec);
-        int[] slots = state.changedSlots(spec);
         return new Section(
                 spec.width(),
                 0,
-                slots.length,
+                state.changedCount(spec),
                 (from, to) -> {
                     Rows rows = new Rows(spec.width(), to - from);
-                    for (int index = from; index < to; index++) {
-                        int row = rows.add(slots[index]);
+                    for (int slot : state.changedSlots(spec, from, to)) {
+                        int row = rows.add(slot);
                         for (int field = 1; field < spec.width(); field++) {
-                            rows.set(row, field, table.get(slots[index], field));
+                            rows.set(row, field, table.get(slot, field));
                         }
                     }
                     return rows;

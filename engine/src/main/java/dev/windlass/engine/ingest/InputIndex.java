@@ -5,21 +5,22 @@ import dev.windlass.engine.log.Span;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds each kept window's input in a journal. Bundled windows have no entry of their own: see {@link Part}. */
 final class InputIndex {
     /** A bundle counts under its last window, which keeps it in the journal for as long as it is needed. */
-    private final Extents extents = new Extents();
+    private final Extents extents = new Extents(this::noteJoined);
 
     private final List<Bundles> bundles = new ArrayList<>();
 
-    /** The range of windows that one record has in bundles. Part of the stored format. */
+    /** The range of windows that one record has in bundles, or that share an extent. Part of the stored format. */
     record Bundles(long firstWindow, long lastWindow, Span span) {}
 
     void restore(InputCheckpoint checkpoint) {
-        checkpoint.extents().forEach(extents::add);
         bundles.addAll(checkpoint.bundles());
+        checkpoint.extents().forEach(extents::add);
     }
 
     InputCheckpoint checkpoint(long position, List<Decision> decisions, List<WindowCount> unpublished) {
@@ -56,5 +57,17 @@ final class InputIndex {
 
     Extents extents() {
         return extents;
+    }
+
+    /** Windows whose extents have been joined are found like those of a bundle, which takes in the bundles that end among them. */
+    private void noteJoined(Extents.Extent joined, long firstWindow) {
+        Predicate<Bundles> endsWithin =
+                some -> firstWindow <= some.lastWindow() && some.lastWindow() <= joined.window();
+        List<Bundles> within = bundles.stream().filter(endsWithin).toList();
+        bundles.removeIf(endsWithin);
+        bundles.add(new Bundles(
+                within.stream().mapToLong(Bundles::firstWindow).reduce(firstWindow, Math::min),
+                joined.window(),
+                within.stream().map(Bundles::span).reduce(joined.span(), Span::covering)));
     }
 }

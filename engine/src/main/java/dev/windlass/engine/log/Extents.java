@@ -2,24 +2,50 @@ package dev.windlass.engine.log;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 
-/** Where each kept window's records are in a journal, and how much of the journal has outlived its windows. */
+/**
+ * Where each kept window's records are in a journal, and how much of the journal has outlived its windows.
+ *
+ * <p>Its size does not follow the number of windows. When there are many, neighbours are joined under the last of them, and their
+ * records stay until that one expires.
+ */
 public final class Extents {
     /** A checkpoint is not worth writing to free less than this share of a segment. */
     private static final int MIN_GARBAGE_DIVISOR = 256;
 
     private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 8;
 
+    /** More than a day of minutes. */
+    private static final int MAX_EXTENTS = 2_048;
+
+    /** The last windows are still being written, or lie far ahead. */
+    private static final int NEVER_JOINED = 256;
+
+    /** A joined extent has at most this share of the bytes, and of the range of windows. */
+    private static final int SHARES = 256;
+
+    private final ObjLongConsumer<Extent> onJoined;
     private final NavigableMap<Long, Extent> byWindow = new TreeMap<>();
     private long liveBytes;
     private long expiredBytes;
     private long expiredThrough = Long.MIN_VALUE;
 
     /** The stretch of a journal that holds a window's records, among others. Part of the stored format. */
-    public record Extent(long window, Span span, long bytes) {}
+    public record Extent(long window, Span span, long bytes) {
+        private Extent plus(Extent later) {
+            return new Extent(later.window, span.covering(later.span), bytes + later.bytes);
+        }
+    }
+
+    /** {@code onJoined} is told each extent that has replaced several, and the window of the first of those. */
+    public Extents(ObjLongConsumer<Extent> onJoined) {
+        this.onJoined = onJoined;
+    }
 
     public void add(Extent added) {
         if (hasExpired(added.window())) {
@@ -27,10 +53,10 @@ public final class Extents {
             return;
         }
         liveBytes += added.bytes();
-        byWindow.merge(
-                added.window(),
-                added,
-                (old, _) -> new Extent(old.window(), old.span().covering(added.span()), old.bytes() + added.bytes()));
+        byWindow.merge(added.window(), added, Extent::plus);
+        if (byWindow.size() > MAX_EXTENTS) {
+            joinNeighbours();
+        }
     }
 
     /** Counts bytes that no window needs. */
@@ -67,6 +93,12 @@ public final class Extents {
         return List.copyOf(byWindow.values());
     }
 
+    /** Returns the extents that a window and those before it may be in. */
+    public List<Extent> through(long window) {
+        return List.copyOf(byWindow.headMap(Objects.requireNonNullElse(byWindow.ceilingKey(window), window), true)
+                .values());
+    }
+
     /** Returns the first position that any window after the given one needs, or {@code limit} if that is earlier. */
     public long firstPositionAfter(long window, long limit) {
         return byWindow.tailMap(window, false).values().stream()
@@ -84,5 +116,26 @@ public final class Extents {
 
     public void markCompacted() {
         expiredBytes = 0;
+    }
+
+    private void joinNeighbours() {
+        List<Extent> older = all().subList(0, byWindow.size() - NEVER_JOINED);
+        long maxWindows = (older.getLast().window() - older.getFirst().window()) / SHARES;
+        for (int first = 0, end; first < older.size(); first = end) {
+            Extent joined = older.get(first);
+            long firstWindow = joined.window();
+            for (end = first + 1;
+                    end < older.size()
+                            && older.get(end).window() - firstWindow <= maxWindows
+                            && joined.bytes() + older.get(end).bytes() <= liveBytes / SHARES;
+                    end++) {
+                joined = joined.plus(older.get(end));
+            }
+            if (end > first + 1) {
+                byWindow.subMap(firstWindow, joined.window()).clear();
+                byWindow.put(joined.window(), joined);
+                onJoined.accept(joined, firstWindow);
+            }
+        }
     }
 }

@@ -25,7 +25,7 @@ public final class ImageFile {
     /** The version also stands for the layout of spilled pages. A file of any other is ignored. */
     private static final StoredFormat<Index> INDEX = new StoredFormat<>("image", Index.class, "ImageIndex", 11);
 
-    /** Enough for the checksums of 500 GB, or for a day of windows that last a second. */
+    /** Enough for the checksums of 500 GB. */
     private static final int MAX_INDEX_BYTES = 32 << 20;
 
     private ImageFile() {}

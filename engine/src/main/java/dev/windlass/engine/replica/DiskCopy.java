@@ -10,6 +10,7 @@ import dev.windlass.engine.state.StateImage;
 import dev.windlass.engine.wire.StoredFormat;
 import java.io.UncheckedIOException;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * A partition's state on this node's disk: an image of a published window, and the spilled pages that it refers to. The journal has
@@ -20,6 +21,10 @@ import java.util.function.BiConsumer;
  */
 final class DiskCopy {
     private static final StoredFormat<Description> DESCRIPTION =
+            new StoredFormat<>("image", Description.class, "ImageDescription", 12);
+
+    /** Release 0.3.0 had no older marks, and would overlook them. Its images read the same way. */
+    private static final StoredFormat<Description> EARLIER_DESCRIPTION =
             new StoredFormat<>("image", Description.class, "ImageDescription", 11);
 
     private static final String DRAFT = "image.draft";
@@ -134,14 +139,20 @@ final class DiskCopy {
         image = Image.NONE;
         if (folder.names().contains(IMAGE)) {
             try (Folder.File file = folder.open(IMAGE)) {
-                ImageFile.Reader pieces = ImageFile.Reader.open(file, pool)
-                        .filter(reader -> DESCRIPTION.isCurrent(reader.description()))
-                        .orElseThrow(() -> new DamagedCopy("Its image is cut short, damaged or of another format"));
-                Description description = DESCRIPTION.decode(pieces.description());
+                ImageFile.Reader pieces = ImageFile.Reader.open(file, pool).orElseThrow(DiskCopy::unreadable);
+                Description description = Stream.of(DESCRIPTION, EARLIER_DESCRIPTION)
+                        .filter(format -> format.isCurrent(pieces.description()))
+                        .findFirst()
+                        .orElseThrow(DiskCopy::unreadable)
+                        .decode(pieces.description());
                 identity.require(description.identity());
                 handler.accept(description, pieces);
                 image = description.inFileOf(file.size());
             }
         }
+    }
+
+    private static DamagedCopy unreadable() {
+        return new DamagedCopy("Its image is cut short, damaged or of another format");
     }
 }

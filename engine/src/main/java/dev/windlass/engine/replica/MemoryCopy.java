@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryCopy {
     private static final long UNMEASURED = -1;
 
+    /** A replay of a whole journal has more. Leaving some out only makes {@link #settled} move in larger steps. */
+    private static final int MAX_UNSETTLED = 4_096;
+
     private final CarriedState state;
     private final QueryQueue queries;
-    private final Extents extents = new Extents();
+    private final Extents extents = new Extents((_, _) -> {});
     private final PassMarks marks = new PassMarks();
 
     /** The records after {@link #settled}. */
@@ -132,6 +135,9 @@ public final class MemoryCopy {
         lastRecordFrom = record.firstWindow();
         extents.add(new Extents.Extent(record.lastWindow(), span, bytes));
         journalBytes = Math.max(journalBytes, record.bytesBefore()) + bytes;
+        if (unsettled.size() >= MAX_UNSETTLED && unsettled.getLast().version().window() <= lastVersion.window()) {
+            unsettled.removeLast();
+        }
         unsettled.add(new Unsettled(lastVersion, end, journalBytes));
     }
 
@@ -234,14 +240,7 @@ public final class MemoryCopy {
 
     Standing standing() {
         return new Standing(
-                settled,
-                checkpoint,
-                checkpointBytes,
-                extents.expiredBytes(),
-                extents.all().stream()
-                        .filter(extent -> extent.window() <= published)
-                        .toList(),
-                settledBytes);
+                settled, checkpoint, checkpointBytes, extents.expiredBytes(), extents.through(published), settledBytes);
     }
 
     /** Goes on from state that has been filled with an image. */

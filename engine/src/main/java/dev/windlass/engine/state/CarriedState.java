@@ -85,19 +85,19 @@ public final class CarriedState implements AutoCloseable {
     }
 
     private void addDeclaredParts(JobPlan job, Folder folder) {
-        Supplier<PageLog> nextLog = () -> {
-            logs.add(new PageLog(pool, folder, "part-" + parts.size(), damage::complete));
+        Function<String, PageLog> newLog = suffix -> {
+            logs.add(new PageLog(pool, folder, "part-" + parts.size() + suffix, damage::complete));
             return logs.getLast();
         };
         for (TableSpec spec : job.declared(TableSpec.class)) {
             RowPacking packing = spec.packing() == null ? null : spec.packing().apply(partitions);
             var rows = new PagedRows(pool, spec.width(), packing);
-            var table = new VersionedTable(spec.name(), rows, partition, pool, nextLog.get(), shape.writeLock());
+            var table = new VersionedTable(spec.name(), rows, partition, pool, newLog, shape.writeLock());
             tables.put(spec.name(), table);
             parts.add(table);
         }
         for (ArchiveSpec spec : job.declared(ArchiveSpec.class)) {
-            var archive = new PagedArchive(spec, pool, nextLog.get());
+            var archive = new PagedArchive(spec, pool, newLog);
             archives.put(spec.name(), archive);
             parts.add(archive);
         }
@@ -489,8 +489,13 @@ public final class CarriedState implements AutoCloseable {
         }
 
         @Override
-        public int[] changedSlots(TableSpec spec) {
-            return declared(tables, spec.name()).changedSlots(window);
+        public int changedCount(TableSpec spec) {
+            return declared(tables, spec.name()).changedIn(window).count();
+        }
+
+        @Override
+        public int[] changedSlots(TableSpec spec, int from, int to) {
+            return declared(tables, spec.name()).changedIn(window).slots(from, to);
         }
     }
 }

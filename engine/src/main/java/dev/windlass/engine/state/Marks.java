@@ -1,77 +1,148 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.page.ImageFile;
+import dev.windlass.engine.page.PageLog;
+import dev.windlass.engine.page.PagePool;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers how long something append-only was when each pass began, and so what any {@link Version} can see of it.
- * Of all windows but the latest it keeps only the first pass.
+ * Of all windows but the latest it keeps only the first pass. Only the newest marks are in the heap.
  */
-final class Marks {
+final class Marks implements AutoCloseable {
     private static final int WINDOW = 0;
     private static final int PASSES = 1;
     private static final int LENGTH = 2;
     private static final int WIDTH = 3;
 
-    private Rows marks = new Rows(WIDTH);
+    /** With pages of 64 KiB, a block has 256 marks. */
+    private static final int PAGE_BYTES_PER_BLOCK_MARK = 256;
+
+    private static final int MIN_BLOCK_MARKS = 4;
+
+    /** So many blocks' worth stay in the heap, since the first block takes a whole page. */
+    private static final int RECENT_BLOCKS = 2;
+
+    private final int blockMarks;
+
+    /** They are of windows that had ended, and so do not change. */
+    private final PackedMarks older;
+
+    private Rows recent = new Rows(WIDTH);
+
+    /** What an image says of marks. */
+    record Saved(PackedMarks.@Nullable Outline older, Rows recent) {}
+
+    Marks(PagePool pool, PageLog log) {
+        this.blockMarks = Math.max(MIN_BLOCK_MARKS, pool.pageBytes() / PAGE_BYTES_PER_BLOCK_MARK);
+        this.older = new PackedMarks(log);
+    }
 
     /** Notes the length at the start of the pass that leads to a version, which is later than any marked before. */
     void begin(Version version, long length) {
-        while (marks.size() >= 2 && windowFromEnd(1) < version.window() && windowFromEnd(1) == windowFromEnd(2)) {
-            marks.truncate(marks.size() - 1);
+        while (recent.size() >= 2 && windowFromEnd(1) < version.window() && windowFromEnd(1) == windowFromEnd(2)) {
+            recent.truncate(recent.size() - 1);
         }
-        int last = marks.size() - 1;
-        if (last >= 0 && marks.get(last, LENGTH) == length) {
+        int last = recent.size() - 1;
+        if (last >= 0 && recent.get(last, LENGTH) == length) {
             // Nothing has been added since the last mark, so this one answers for it too.
-            marks.truncate(last);
+            recent.truncate(last);
         }
-        marks.add(version.window(), version.passes(), length);
+        recent.add(version.window(), version.passes(), length);
+        packOlder();
     }
 
     /** Returns the length at a version, given the length now. */
     long lengthAt(Version version, long currentLength) {
-        int next = firstAfter(version);
+        int block = older.blocksThrough(version);
+        RowView marks = block < older.size() ? older.view(block) : recent;
+        int next = firstAfter(marks, version);
         return next == marks.size() ? currentLength : marks.get(next, LENGTH);
     }
 
     /** Tells whether a later pass has begun, so that the length may be changing. */
     boolean hasAfter(Version version) {
-        return firstAfter(version) < marks.size();
+        return firstAfter(recent, version) < recent.size() || older.blocksThrough(version) < older.size();
+    }
+
+    /** Tells whether the length at a version can be told without the disk. */
+    boolean hasInMemory(Version version) {
+        return older.hasInMemoryFrom(older.blocksThrough(version));
+    }
+
+    /** Moves one page to the disk, and tells whether there was one. */
+    boolean spill() {
+        return older.spill();
     }
 
     void dropAfter(Version version) {
-        marks.truncate(firstAfter(version));
+        int block = older.blocksThrough(version);
+        if (block < older.size()) {
+            recent = older.read(block);
+            older.dropFrom(block);
+        }
+        recent.truncate(firstAfter(recent, version));
     }
 
-    /** Forgets the versions before the given one, once that is worth copying the rest. */
+    /** Forgets the versions before the given one, as far as they fill whole blocks or are worth copying the rest. */
     void dropThrough(Version version) {
-        int first = firstAfter(version);
-        if (first > marks.size() / 2) {
-            marks = range(first, marks.size());
+        older.dropFirst(older.blocksThrough(version));
+        int first = firstAfter(recent, version);
+        if (first > recent.size() / 2) {
+            recent = range(recent, first, recent.size());
         }
     }
 
-    /** Returns the marks that a version and those before it need. */
-    Rows save(Version version) {
-        return range(0, firstAfter(version));
+    /** Adds the marks that a version and those before it need to an image. None may be forgotten until that is written. */
+    Saved save(Version version, ImageFile.Draft image) {
+        int blocks = older.blocksThrough(version);
+        Rows rest = blocks < older.size() ? older.read(blocks) : recent;
+        return new Saved(blocks == 0 ? null : older.save(blocks, image), range(rest, 0, firstAfter(rest, version)));
     }
 
-    void load(Rows saved) {
-        marks = saved;
+    /** An image of release 0.3.0 has all marks among the recent ones. */
+    void load(Saved saved, ImageFile.Reader image) {
+        if (saved.older() != null) {
+            older.load(saved.older(), image);
+        }
+        recent = saved.recent();
+        packOlder();
     }
 
-    private Rows range(int from, int to) {
+    @Override
+    public void close() {
+        older.close();
+    }
+
+    private void packOlder() {
+        int from = 0;
+        while (recent.size() - from > (RECENT_BLOCKS + 1) * blockMarks
+                && recent.get(from + blockMarks - 1, WINDOW) < windowFromEnd(1)) {
+            older.add(range(recent, from, from + blockMarks), versionOf(recent, from + blockMarks - 1));
+            from += blockMarks;
+        }
+        if (from > 0) {
+            recent = range(recent, from, recent.size());
+        }
+    }
+
+    private long windowFromEnd(int distance) {
+        return recent.get(recent.size() - distance, WINDOW);
+    }
+
+    private static Rows range(Rows marks, int from, int to) {
         Rows range = new Rows(WIDTH, to - from);
         range.addRange(marks, from, to);
         return range;
     }
 
-    private long windowFromEnd(int distance) {
-        return marks.get(marks.size() - distance, WINDOW);
+    private static int firstAfter(RowView marks, Version version) {
+        return Bisection.first(marks.size(), mark -> versionOf(marks, mark).isAfter(version));
     }
 
-    private int firstAfter(Version version) {
-        return Bisection.first(
-                marks.size(),
-                mark -> new Version(marks.get(mark, WINDOW), (int) marks.get(mark, PASSES)).isAfter(version));
+    private static Version versionOf(RowView marks, int mark) {
+        return new Version(marks.get(mark, WINDOW), (int) marks.get(mark, PASSES));
     }
 }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ final class PagedArchive implements Archive, Part {
     private final PageLog log;
     private final PageArray blocks;
     private final int blockRows;
-    private final Marks marks = new Marks();
+    private final Marks marks;
     private int blockCount;
     private int size;
     private int carriedSize;
@@ -43,11 +44,13 @@ final class PagedArchive implements Archive, Part {
     private record Extent(int blocks, long bytes) {}
 
     /** What an image says of an archive, beside its pages. */
-    record Outline(int size, int blockCount, PageLog.Outline log, Rows marks) {}
+    record Outline(
+            int size, int blockCount, PageLog.Outline log, Rows marks, PackedMarks.@Nullable Outline olderMarks) {}
 
-    PagedArchive(ArchiveSpec spec, PagePool pool, PageLog log) {
+    PagedArchive(ArchiveSpec spec, PagePool pool, Function<String, PageLog> logs) {
         this.spec = spec;
-        this.log = log;
+        this.log = logs.apply("");
+        this.marks = new Marks(pool, logs.apply("-marks"));
         this.blocks = new PageArray(pool);
         this.blockRows = Math.max(MIN_BLOCK_ROWS, pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ROW);
     }
@@ -151,7 +154,7 @@ final class PagedArchive implements Archive, Part {
 
     @Override
     public boolean spill() {
-        return log.spill();
+        return log.spill() || marks.spill();
     }
 
     @Override
@@ -196,8 +199,9 @@ final class PagedArchive implements Archive, Part {
             IntStream.range(from, to).forEach(block -> starts.add(field(block, FIRST_ROW), field(block, OFFSET)));
             return starts;
         });
-        return new Outline(
-                savedSize, savedBlocks, log.save(offsetOf(savedBlocks, extent()), image), marks.save(version));
+        PageLog.Outline bytes = log.save(offsetOf(savedBlocks, extent()), image);
+        Marks.Saved saved = marks.save(version, image);
+        return new Outline(savedSize, savedBlocks, bytes, saved.recent(), saved.older());
     }
 
     void load(Outline outline, ImageFile.Reader image) {
@@ -207,7 +211,7 @@ final class PagedArchive implements Archive, Part {
             blockCount += starts.size();
         });
         log.load(outline.log(), image);
-        marks.load(outline.marks());
+        marks.load(new Marks.Saved(outline.olderMarks(), outline.marks()), image);
         size = outline.size();
         settled = extent();
     }
@@ -216,6 +220,7 @@ final class PagedArchive implements Archive, Part {
     public void close() {
         blocks.close();
         log.close();
+        marks.close();
     }
 
     /** A job's stack may overflow in any call here, so the block counts only once it is whole. */

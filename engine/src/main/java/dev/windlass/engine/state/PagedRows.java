@@ -4,7 +4,6 @@ import dev.windlass.api.RowPacking;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
-import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /** A table's rows in pages: their fields, and the text of their keys. Other threads may read earlier rows while one adds more. */
@@ -21,12 +20,10 @@ final class PagedRows implements AutoCloseable {
     private final PageArray fields;
     private final PageArray text;
 
-    /** Where each row's text ends. Only rows up to the last one with text have an element. */
-    private final PageArray textEnds;
+    private final TextEnds textEnds;
 
     private int size;
-    private int endCount;
-    private int textBytes;
+    private long textBytes;
 
     /** Only keeps the compiler from dropping loads. */
     @SuppressWarnings("unused")
@@ -38,7 +35,7 @@ final class PagedRows implements AutoCloseable {
         this.longsPerRow = packing == null ? width : 2;
         this.fields = new PageArray(pool);
         this.text = new PageArray(pool);
-        this.textEnds = new PageArray(pool);
+        this.textEnds = new TextEnds(pool);
     }
 
     int width() {
@@ -156,15 +153,15 @@ final class PagedRows implements AutoCloseable {
         prefetched = sum;
     }
 
-    int textOffset(int slot) {
-        return slot == 0 ? 0 : textEnd(slot - 1);
+    long textOffset(int slot) {
+        return slot == 0 ? 0 : textEnds.get(slot - 1);
     }
 
     int textLength(int slot) {
-        return textBytes == 0 ? 0 : textEnd(slot) - textOffset(slot);
+        return textBytes == 0 ? 0 : (int) (textEnds.get(slot) - textOffset(slot));
     }
 
-    void copyText(int from, byte[] target, int offset, int length) {
+    void copyText(long from, byte[] target, int offset, int length) {
         text.getBytes(from, target, offset, length);
     }
 
@@ -174,7 +171,7 @@ final class PagedRows implements AutoCloseable {
             setPair(slot, 1, 0, 0);
         }
         textBytes = textOffset(newSize);
-        endCount = Math.min(endCount, newSize);
+        textEnds.truncate(newSize);
         size = newSize;
     }
 
@@ -212,29 +209,9 @@ final class PagedRows implements AutoCloseable {
 
     /** No later slot may have text. */
     private void addText(int slot, byte[] bytes, int offset, int length) {
-        if (length > Integer.MAX_VALUE - textBytes) {
-            throw new IllegalStateException("The keys of one table hold at most 2 GiB of text in each partition");
-        }
-        text.reserve((long) textBytes + length);
+        text.reserve(textBytes + length);
         text.setBytes(textBytes, bytes, offset, length);
-        textEnds.reserve((slot + 1L) * Integer.BYTES);
-        for (int earlier = endCount; earlier < slot; earlier++) {
-            textEnds.setInt(earlier, textBytes);
-        }
-        textEnds.setInt(slot, textBytes + length);
+        textEnds.add(slot, textBytes, textBytes + length);
         textBytes += length;
-        VarHandle.releaseFence();
-        endCount = slot + 1;
-    }
-
-    private int textEnd(int slot) {
-        int count = endCount;
-        if (count == 0) {
-            return 0;
-        }
-        // Rows after the last with text end where that does. A row that is being added may have raised the count just
-        // now.
-        VarHandle.acquireFence();
-        return textEnds.getInt(Math.min(slot, count - 1));
     }
 }

@@ -40,12 +40,12 @@ abstract class TableKeys implements TableView {
 
     @Override
     public final byte[] bytes() {
-        return newest().copyText(rows.textOffset(size()));
+        return newest().copyText(inOneArray(rows.textOffset(size())));
     }
 
     @Override
     public final int bytesOffset(int slot) {
-        return rows.textOffset(slot);
+        return inOneArray(rows.textOffset(slot));
     }
 
     @Override
@@ -60,7 +60,7 @@ abstract class TableKeys implements TableView {
 
     /** Comes after rows have been dropped. */
     final synchronized void forgetDroppedText() {
-        copiedBytes = Math.min(copiedBytes, rows.textOffset(rows.size()));
+        copiedBytes = (int) Math.min(copiedBytes, rows.textOffset(rows.size()));
     }
 
     /** Queries and a step may each ask for it, side by side. */
@@ -73,5 +73,12 @@ abstract class TableKeys implements TableView {
             copiedBytes = textBytes;
         }
         return heapCopy;
+    }
+
+    private static int inOneArray(long offset) {
+        if (offset > Integer.MAX_VALUE) {
+            throw new IllegalStateException("The table's keys do not fit in one array. Read them with copyBytes");
+        }
+        return (int) offset;
     }
 }

@@ -1,6 +1,5 @@
 package dev.windlass.engine.state;
 
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
@@ -10,6 +9,8 @@ import dev.windlass.engine.page.PagePool;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Table} that holds its newest values in place, and an undo log of the values that they replaced.
@@ -29,8 +30,9 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     private final String name;
     private final UndoLog undoLog;
-    private final Marks rowMarks = new Marks();
-    private final Marks undoMarks = new Marks();
+    private final Marks rowMarks;
+    private final Marks undoMarks;
+    private final ChangedRows.Recent changedRows = new ChangedRows.Recent();
     private int carriedSize;
     private long carriedUndoSize;
 
@@ -41,12 +43,27 @@ final class VersionedTable extends TableKeys implements Table, Part {
     private Version finished = Version.EMPTY;
 
     /** What an image says of a table, beside its pages. */
-    record Outline(int size, UndoLog.Outline undoLog, Rows rowMarks, Rows undoMarks) {}
+    record Outline(
+            int size,
+            UndoLog.Outline undoLog,
+            Rows rowMarks,
+            Rows undoMarks,
+            PackedMarks.@Nullable Outline olderRowMarks,
+            PackedMarks.@Nullable Outline olderUndoMarks) {}
 
-    VersionedTable(String name, PagedRows rows, int partition, PagePool pool, PageLog oldValues, Lock withoutQueries) {
+    /** {@code logs} makes a log for the end of a file name. */
+    VersionedTable(
+            String name,
+            PagedRows rows,
+            int partition,
+            PagePool pool,
+            Function<String, PageLog> logs,
+            Lock withoutQueries) {
         super(rows, new KeyIndex(pool, rows, partition, withoutQueries));
         this.name = name;
-        this.undoLog = new UndoLog(pool, rows, oldValues);
+        this.undoLog = new UndoLog(pool, rows, logs.apply(""));
+        this.rowMarks = new Marks(pool, logs.apply("-row-marks"));
+        this.undoMarks = new Marks(pool, logs.apply("-undo-marks"));
     }
 
     @Override
@@ -147,6 +164,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         undoLog.rollBackTo(undoSizeAt(version));
         index.truncate(sizeAt(version));
         forgetDroppedText();
+        changedRows.clear();
         rowMarks.dropAfter(version);
         undoMarks.dropAfter(version);
     }
@@ -166,7 +184,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
     @Override
     public boolean spill() {
         long recentEntries = Math.min(undoLog.size() - undoSizeAt(finished), rows.size() / ROWS_PER_RECENT_ENTRY);
-        return undoLog.spillBefore(undoLog.size() - recentEntries);
+        return undoLog.spillBefore(undoLog.size() - recentEntries) || rowMarks.spill() || undoMarks.spill();
     }
 
     @Override
@@ -174,21 +192,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return rows.contentBytes();
     }
 
-    int[] changedSlots(long window) {
+    /** Returns the older rows that a finished window wrote to. */
+    ChangedRows changedIn(long window) {
         Version before = Version.endOf(window - 1);
-        long from = undoSizeAt(before);
-        int sizeBefore = sizeAt(before);
-        long to = undoSizeAt(Version.endOf(window));
-        KeyedRows changed = new KeyedRows(1);
-        for (long entry = from; entry < to; entry++) {
-            int slot = undoLog.slotOf(entry);
-            if (slot < sizeBefore) {
-                changed.insert(slot);
-            }
-        }
-        int[] slots = new int[changed.size()];
-        Arrays.setAll(slots, index -> (int) changed.get(index, 0));
-        return slots;
+        return changedRows.of(undoLog, undoSizeAt(before), undoSizeAt(Version.endOf(window)), sizeAt(before));
     }
 
     /** Returns the table as a window left it. One thread may use the view, also beside a later pass, until the table is next reshaped. */
@@ -215,7 +222,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     /** Tells whether a window can be read without the disk. */
     boolean hasInMemory(long window) {
-        return undoLog.hasInMemoryFrom(undoSizeAt(Version.endOf(window)));
+        Version version = Version.endOf(window);
+        return rowMarks.hasInMemory(version)
+                && undoMarks.hasInMemory(version)
+                && undoLog.hasInMemoryFrom(undoSizeAt(version));
     }
 
     /** Adds the table to an image, as a window left it that will not be rolled back. The index is quicker to build than to read. */
@@ -228,11 +238,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
             image.add(() -> copyOf(asOf(window), start, end));
             from = end;
         }
-        return new Outline(
-                view.size(),
-                undoLog.save(undoSizeAt(version), view.size(), image),
-                rowMarks.save(version),
-                undoMarks.save(version));
+        UndoLog.Outline oldValues = undoLog.save(undoSizeAt(version), view.size(), image);
+        Marks.Saved ofRows = rowMarks.save(version, image);
+        Marks.Saved ofUndo = undoMarks.save(version, image);
+        return new Outline(view.size(), oldValues, ofRows.recent(), ofUndo.recent(), ofRows.older(), ofUndo.older());
     }
 
     /** Leaves the rows out of the index. */
@@ -241,8 +250,8 @@ final class VersionedTable extends TableKeys implements Table, Part {
             rows.addAll(image.next());
         }
         undoLog.load(outline.undoLog(), image);
-        rowMarks.load(outline.rowMarks());
-        undoMarks.load(outline.undoMarks());
+        rowMarks.load(new Marks.Saved(outline.olderRowMarks(), outline.rowMarks()), image);
+        undoMarks.load(new Marks.Saved(outline.olderUndoMarks(), outline.undoMarks()), image);
     }
 
     @Override
@@ -250,6 +259,8 @@ final class VersionedTable extends TableKeys implements Table, Part {
         rows.close();
         index.close();
         undoLog.close();
+        rowMarks.close();
+        undoMarks.close();
     }
 
     static Rows copyOf(TableView table, int from, int to) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -105,9 +106,9 @@ final class WindowTables implements Part {
             throw new IllegalArgumentException("The window table '" + storedName.substring(PREFIX.length()) + "' has "
                     + table.width() + " fields, and not " + width);
         }
-        PageLog oldValues = new PageLog(pool, Folder.NONE, "", _ -> {});
+        Function<String, PageLog> logs = _ -> new PageLog(pool, Folder.NONE, "", _ -> {});
         VersionedTable created =
-                new VersionedTable(storedName, new PagedRows(pool, width, null), partition, pool, oldValues, noQueries);
+                new VersionedTable(storedName, new PagedRows(pool, width, null), partition, pool, logs, noQueries);
         int last = Math.min(MAX_EXPECTED_ROWS, lastSizes.getOrDefault(storedName, 0));
         created.index.expect(last + last / 4);
         created.begin(current);

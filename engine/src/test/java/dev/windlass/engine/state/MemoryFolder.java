@@ -12,14 +12,14 @@ import java.util.TreeMap;
 
 /** Files of a fixed capacity in the heap. */
 public final class MemoryFolder implements Folder {
-    private static final int FILE_BYTES = 1 << 18;
+    private final int fileBytes;
 
     private final Map<String, MemoryFile> files = new TreeMap<>();
     private long writesUntilRefusal = -1;
     private boolean refusesDeletions;
 
     private final class MemoryFile implements File {
-        final MemorySegment bytes = MemorySegment.ofArray(new byte[FILE_BYTES]);
+        final MemorySegment bytes = MemorySegment.ofArray(new byte[fileBytes]);
         long size;
 
         @Override
@@ -51,6 +51,14 @@ public final class MemoryFolder implements Folder {
         public void close() {}
     }
 
+    public MemoryFolder() {
+        this(1 << 18);
+    }
+
+    MemoryFolder(int fileBytes) {
+        this.fileBytes = fileBytes;
+    }
+
     /** Refuses one write, after that many more. */
     public void refuseWriteAfter(int writes) {
         writesUntilRefusal = writes;
@@ -67,7 +75,7 @@ public final class MemoryFolder implements Folder {
 
     /** Returns what another process would find. */
     MemoryFolder copy() {
-        MemoryFolder copy = new MemoryFolder();
+        MemoryFolder copy = new MemoryFolder(fileBytes);
         files.forEach((name, file) -> copy.open(name).write(0, file.bytes.asSlice(0, file.size)));
         return copy;
     }

@@ -11,6 +11,7 @@ import dev.windlass.api.TableView;
 import dev.windlass.engine.page.PagePool;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -171,6 +172,12 @@ class VersionedTableTest {
 
         assertThat(rows).isEqualTo(passes.getLast().rows());
         assertThat(IntStream.of(slots).sorted().boxed().toList()).isEqualTo(changed);
+        for (int from = 0; from < slots.length; from += 37) {
+            int start = from;
+            int end = Math.min(slots.length, from + 50);
+            int[] page = state.read(window, view -> view.changedSlots(PLAIN, start, end));
+            assertThat(page).isEqualTo(Arrays.copyOfRange(slots, start, end));
+        }
     }
 
     private static List<Row> rowsOf(TableView table) {

@@ -27,13 +27,14 @@ final class WindowMerges {
         TableView accounts = state.table(Forest.ACCOUNTS);
         TableView before = state.tableBefore(Forest.ACCOUNTS);
         TableView labelTexts = state.table(AccountLayout.LABEL_TEXTS);
-        int[] changed = state.changedSlots(Forest.ACCOUNTS);
+        int older = state.changedCount(Forest.ACCOUNTS);
         int from = Keys.addressIndex(request.get(0, 0));
-        int to = Math.min(changed.length + accounts.size() - before.size(), from + LabelQueries.PAGE_ROWS);
+        int to = Math.min(older + accounts.size() - before.size(), from + LabelQueries.PAGE_ROWS);
+        int[] changed = state.changedSlots(Forest.ACCOUNTS, Math.min(from, older), Math.min(to, older));
         Rows answer = new Rows(3, to - from);
         for (int index = from; index < to && !LabelQueries.isFull(answer); index++) {
-            boolean isNew = index >= changed.length;
-            int slot = isNew ? before.size() + index - changed.length : changed[index];
+            boolean isNew = index >= older;
+            int slot = isNew ? before.size() + index - older : changed[index - from];
             int row = isNew
                     ? AccountLayout.addKey(accounts, slot, answer)
                     : Forest.LAYOUT.addLabel(before, labelTexts, slot, answer);
