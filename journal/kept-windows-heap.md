@@ -10,7 +10,7 @@ it closes 200 windows at a time. On the wall clock each window has journal recor
 
 | What | For each window and partition | Now |
 |---|---|---|
-| `Marks`: how long each table and archive was | about 300 bytes | At most 768 of each stay in the heap. Older ones are packed, and spilled like other history. |
+| `Marks`: how long each table and archive was | about 300 bytes | At most 512 of each stay in the heap. Older ones are packed, and spilled like other history. |
 | `Extents`: where a window's records are, for the state's journal and for the input's | about 130 bytes each | Past 2,048, neighbours are joined. |
 | The records that a replay has read, until it learns what is published | about 130 bytes | Past 4,096, the last one is replaced. |
 
@@ -23,7 +23,8 @@ extent that ends in an unpublished window would be left out, and a later trim of
 
 Images have version 12. Those of version 11 are still read, and their marks are packed as they are loaded.
 
-**Tests.** `LargeStateTest.aDayOfSecondsIsKeptOnTheDisk`, `LargeStateTest.marksAnswerAlikeWhereverTheyAreKept`, `InputIndexTest`.
+**Tests.** `LargeStateTest.aDayOfSecondsIsKeptOnTheDisk`, `LargeStateTest.marksAnswerAlikeWhereverTheyAreKept`, `InputIndexTest`,
+`StateImageTest.aLongHistoryReadsTheSameAfterReopening`.
 
 **Cost.** Only with many kept windows. Opening an old window may read about 1 kB more from the disk for each table. Exporting one window's
 links reads up to a 256th of the kept input, and input stays on the disk for up to a 256th longer.

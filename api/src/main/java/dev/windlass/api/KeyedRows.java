@@ -82,7 +82,7 @@ public final class KeyedRows implements RowView {
 
     /** Inserts the key of each row, and returns the slots. */
     public int[] insertKeysOf(Rows source) {
-        int[] slots = new int[source.size()];
+        int[] slots = HeapGate.newInts(source.size());
         for (int from = 0; from < slots.length; from += PREFETCH_ROWS) {
             int to = Math.min(from + PREFETCH_ROWS, slots.length);
             prefetch(source, from, to, slots);
@@ -240,7 +240,7 @@ public final class KeyedRows implements RowView {
             length *= 2;
         }
         // The old index stays until the new one is whole, in case the caller's stack overflows meanwhile.
-        int[] larger = new int[length];
+        int[] larger = HeapGate.newInts(length);
         index(0, larger);
         buckets = larger;
     }

@@ -18,6 +18,16 @@ public interface PublishedWindow {
     /** Returns the fold of what the latest window with input, up to this one, {@linkplain Finish#publish published}. */
     long total(Aggregate total);
 
+    /**
+     * Counts heap that the reader is about to hold for its call, beyond the answers that it is reading.
+     *
+     * @throws RuntimeException if the node cannot spare that now
+     */
+    default void hold(long bytes) {}
+
+    /** Counts some of what is {@linkplain #hold held} as free for the call's next step. */
+    default void release(long bytes) {}
+
     /** Sends each row of the request to its partition, and returns the answer of each partition that got any. */
     List<Rows> ask(Query query, Rows request);
 

@@ -48,7 +48,7 @@ public final class Rows implements RowView {
     /** Creates an empty batch with room for {@code capacity} rows. */
     public Rows(int width, int capacity) {
         this(width);
-        fields = new long[Math.multiplyExact(width, capacity)];
+        fields = HeapGate.copyOf(NO_FIELDS, Math.multiplyExact(width, capacity));
     }
 
     /** Takes over some arrays, which hold whole rows and no spare room. */
@@ -215,7 +215,7 @@ public final class Rows implements RowView {
     public void reserve(int moreRows) {
         long needed = ((long) size + moreRows) * width;
         if (needed > fields.length) {
-            fields = Arrays.copyOf(fields, grown(fields.length, Math.max(needed, (long) MIN_CAPACITY * width)));
+            fields = HeapGate.copyOf(fields, grown(fields.length, Math.max(needed, (long) MIN_CAPACITY * width)));
         }
     }
 
@@ -296,10 +296,10 @@ public final class Rows implements RowView {
 
     private void reserveBytes(int length) {
         if (length > bytes.length - byteCount) {
-            bytes = Arrays.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
+            bytes = HeapGate.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
         }
         if (size > ends.length) {
-            ends = Arrays.copyOf(ends, grown(ends.length, size));
+            ends = HeapGate.copyOf(ends, grown(ends.length, size));
         }
     }
 

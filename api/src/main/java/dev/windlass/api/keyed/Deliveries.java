@@ -1,6 +1,7 @@
 package dev.windlass.api.keyed;
 
 import dev.windlass.api.Combiner;
+import dev.windlass.api.HeapGate;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Rows;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * cheap however large the partition is.
  */
 final class Deliveries<M> {
+    private static final int KEPT_BYTES = 64 << 10;
+
     private final Pairs<?, M> pairs;
     private final @Nullable Combiner combiner;
 
@@ -67,6 +70,13 @@ final class Deliveries<M> {
         }
     }
 
+    /** Frees the round's messages unless they are few, or a node would hold those of all its partitions at once. */
+    void endRound() {
+        if (rows.encodedBytes() > KEPT_BYTES) {
+            rows.clear();
+        }
+    }
+
     void forEachReceiver(IntConsumer action) {
         Arrays.stream(receivers).forEach(action);
     }
@@ -84,7 +94,7 @@ final class Deliveries<M> {
     private int[] slotsOf(Rows batch, KeyedRows keys) {
         int[] slots;
         if (pairs.values().hasText()) {
-            slots = new int[batch.size()];
+            slots = HeapGate.newInts(batch.size());
             Arrays.setAll(
                     slots,
                     row -> keys.insert(
@@ -93,8 +103,8 @@ final class Deliveries<M> {
             slots = keys.insertKeysOf(batch);
         }
         if (keys.size() > counts.length) {
-            counts = Arrays.copyOf(counts, keys.size() + keys.size() / 2);
-            starts = Arrays.copyOf(starts, counts.length);
+            counts = HeapGate.copyOf(counts, keys.size() + keys.size() / 2);
+            starts = HeapGate.copyOf(starts, counts.length);
         }
         return slots;
     }
@@ -146,7 +156,7 @@ final class Deliveries<M> {
     /** Bytes can only be appended, so these are copied in their final order. */
     private void placeWithText(Iterable<Rows> inbox, Iterator<int[]> slotsOfBatches, int total) {
         Rows unsorted = new Rows(rows.width(), total);
-        int[] order = new int[total];
+        int[] order = HeapGate.newInts(total);
         for (Rows batch : inbox) {
             int[] slots = slotsOfBatches.next();
             for (int row = 0; row < slots.length; row++) {

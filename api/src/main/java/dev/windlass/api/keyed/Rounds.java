@@ -69,6 +69,7 @@ final class Rounds<K, V> implements Loop {
             }
         }
         turn.end();
+        deliveries.forEach(Deliveries::endRound);
         if (goesOn || !active.isEmpty()) {
             step.voteToContinue();
         }

@@ -1,5 +1,6 @@
 package dev.windlass.api.keyed;
 
+import dev.windlass.api.HeapGate;
 import dev.windlass.api.Rows;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,7 +20,7 @@ final class Slots {
 
     void add(int value) {
         if (size == values.length) {
-            values = Arrays.copyOf(values, size + size / 2);
+            values = HeapGate.copyOf(values, size + size / 2);
         }
         values[size++] = value;
     }

@@ -25,6 +25,12 @@ public record PassSize(long bytes, long leastRecords) {
         return bytesForNode(node) / ownedPartitions(node);
     }
 
+    /** Returns how much input one of this node's partitions may prepare ahead, which is a pass's even for a job without passes. */
+    public static long preparedBytes(NodeContext node) {
+        return Math.min(bytesForNode(node), node.settings().memoryBytes() / HEAP_PER_INPUT_BYTE)
+                / ownedPartitions(node);
+    }
+
     /** Counts this node's partitions, as at least one. */
     static long ownedPartitions(NodeContext node) {
         return Math.max(

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** One loop's private state in one partition and window. */
 final class LoopState implements LoopContext {
@@ -65,6 +66,13 @@ final class LoopState implements LoopContext {
             bytes += rows.heapBytes(memory::sizeOfArray);
         }
         return bytes;
+    }
+
+    long largestBytes() {
+        return Stream.concat(plain.values().stream(), keyed.values().stream().map(KeyedRows::rows))
+                .mapToLong(Rows::encodedBytes)
+                .max()
+                .orElse(0);
     }
 
     List<CutPart> save() {

@@ -75,12 +75,18 @@ public final class PartitionLoop {
 
     synchronized Outcome finish(CarriedState state, Position position, List<Mail.Parcel> inbox) {
         finishStage(state, position, inbox);
+        // The loop's state makes room for its changes.
+        run = newRun(stage);
         return new Outcome(changes(state), totals, records + work, usedCache);
     }
 
     /** Returns what the loop's state takes, with the input that an earlier loop has given it. The log's input is counted there. */
     synchronized long heapBytes(MemoryAccount memory) {
         return run.state().heapBytes(memory) + (stage == 0 ? 0 : memory.sizeOf(run.input()));
+    }
+
+    synchronized long largestPartBytes(CarriedState state) {
+        return Math.max(run.state().largestBytes(), changes(state).bytes());
     }
 
     /** Returns the parts of a cut. They share memory with the loop, which must wait until they are written. */

@@ -99,17 +99,19 @@ public final class WindowLoop {
     List<PartitionLoop.Outcome> finish(Threads threads) {
         PartitionLoop.Outcome[] outcomes = new PartitionLoop.Outcome[shares.size()];
         AtomicInteger next = new AtomicInteger();
-        threads.run(Math.min(threads.count(), shares.size()), () -> {
-            for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
-                Share share = shares.get(index);
-                outcomes[index] = share.loop()
-                        .finish(
-                                share.state(),
-                                position,
-                                inbox.take(share.state().partition()));
-                limits.memory().forget(share.loop());
-            }
-        });
+        threads.run(
+                Math.min(threads.count(), shares.size()),
+                () -> limits.memory().run(window, () -> {
+                    for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
+                        Share share = shares.get(index);
+                        outcomes[index] = share.loop()
+                                .finish(
+                                        share.state(),
+                                        position,
+                                        inbox.take(share.state().partition()));
+                        limits.memory().forget(share.loop());
+                    }
+                }));
         return List.of(outcomes);
     }
 
@@ -118,10 +120,18 @@ public final class WindowLoop {
         return position.superstep() > 0;
     }
 
+    /** Returns about how large the largest part of a share's cut is. For compute threads. */
+    public long largestPartBytes(Share share) {
+        long[] bytes = {0};
+        limits.memory().run(window, () -> bytes[0] = share.loop().largestPartBytes(share.state()));
+        return bytes[0];
+    }
+
     /** Returns a share's cut. The parts must be fetched and written before the next superstep. For compute threads. */
     public List<Supplier<CutPart>> save(Share share) {
         List<Supplier<CutPart>> parts = new ArrayList<>();
-        share.loop().save(share.state(), position).forEach(part -> parts.add(() -> part));
+        limits.memory()
+                .run(window, () -> share.loop().save(share.state(), position).forEach(part -> parts.add(() -> part)));
         for (Mail.Parcel parcel : inbox.peek(share.state().partition())) {
             parts.add(() ->
                     new CutPart.Feedback(parcel.channel(), parcel.contents().get()));
@@ -171,6 +181,10 @@ public final class WindowLoop {
 
         /** Gives partitions their turns on the calling thread, until none is left. */
         void help() {
+            limits.memory().run(window, this::giveTurns);
+        }
+
+        private void giveTurns() {
             Lane lane = new Lane(catalog, limits, outgoing, isLastAllowed());
             for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
                 Share share = shares.get(index);

@@ -8,8 +8,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares out one node's heap. Any thread may use it, and it never blocks. A reservation may grow:
@@ -36,6 +38,7 @@ public final class MemoryAccount {
     private final long regionBytes;
     private final long poolBytes;
     private final long overdraftBytes;
+    private final Optional<HeapGuard> guard;
     private final Map<Use, Balance> balances = new EnumMap<>(Use.class);
     private final List<Waiter> waiters = new ArrayList<>();
     private long borrowedBytes;
@@ -50,6 +53,12 @@ public final class MemoryAccount {
      * @param regionBytes the size of the collector's regions, or 1 if it has none
      */
     public MemoryAccount(long heapBytes, long regionBytes) {
+        this(heapBytes, regionBytes, null);
+    }
+
+    /** Opens the account of a heap that can be measured. */
+    public MemoryAccount(long heapBytes, long regionBytes, @Nullable Heap heap) {
+        this.guard = Optional.ofNullable(heap).map(real -> new HeapGuard(real, this));
         this.heapBytes = heapBytes;
         this.regionBytes = regionBytes;
         Arrays.stream(Use.values()).forEach(use -> balances.put(use, new Balance(use.ownBytes(heapBytes))));
@@ -106,6 +115,10 @@ public final class MemoryAccount {
 
     public long sizeOf(List<Rows> batches) {
         return batches.stream().mapToLong(this::sizeOf).sum();
+    }
+
+    public Optional<HeapGuard> guard() {
+        return guard;
     }
 
     public long heapBytes() {

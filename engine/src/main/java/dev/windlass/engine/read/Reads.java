@@ -149,6 +149,16 @@ public final class Reads {
             }
 
             @Override
+            public void hold(long bytes) {
+                caller.ifPresent(memory -> memory.take(bytes));
+            }
+
+            @Override
+            public void release(long bytes) {
+                caller.ifPresent(memory -> memory.give(bytes));
+            }
+
+            @Override
             public Rows follow(Query query, Rows start) {
                 return node.fibers().join(followAsync(query, start));
             }

@@ -22,8 +22,8 @@ final class Marks implements AutoCloseable {
 
     private static final int MIN_BLOCK_MARKS = 4;
 
-    /** So many blocks' worth stay in the heap, since the first block takes a whole page. */
-    private static final int RECENT_BLOCKS = 2;
+    /** So many stay in the heap, where the latest windows are found without unpacking. */
+    private static final int RECENT_MARKS = 256;
 
     private final int blockMarks;
 
@@ -118,7 +118,7 @@ final class Marks implements AutoCloseable {
 
     private void packOlder() {
         int from = 0;
-        while (recent.size() - from > (RECENT_BLOCKS + 1) * blockMarks
+        while (recent.size() - from > RECENT_MARKS + blockMarks
                 && recent.get(from + blockMarks - 1, WINDOW) < windowFromEnd(1)) {
             older.add(range(recent, from, from + blockMarks), versionOf(recent, from + blockMarks - 1));
             from += blockMarks;

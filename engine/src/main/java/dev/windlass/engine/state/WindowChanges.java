@@ -28,6 +28,16 @@ public record WindowChanges(long window, List<TableChanges> tables, List<Archive
         }
     }
 
+    /** Returns about how much memory they take. */
+    public long bytes() {
+        return tables.stream()
+                        .mapToLong(table -> table.added.encodedBytes() + table.updated.encodedBytes())
+                        .sum()
+                + archives.stream()
+                        .mapToLong(archive -> archive.added.encodedBytes() + archive.blocks.length)
+                        .sum();
+    }
+
     public boolean isEmpty() {
         return tables.isEmpty() && archives.isEmpty();
     }

@@ -40,6 +40,7 @@ final class BatchRun {
     private final Batch batch;
     private final Lockstep loops;
     private final LoopMemory memory;
+    private final Encodings encodings;
     private final Mail firstInbox;
     private final long[] records;
     private final List<Report.Result> results = new ArrayList<>();
@@ -63,6 +64,7 @@ final class BatchRun {
         this.batch = batch;
         this.loops = new Lockstep(threads, partitions.size());
         this.memory = new LoopMemory(node.memory());
+        this.encodings = new Encodings(node, memory);
         this.firstInbox = exchange.mail(barrier(-1));
         this.records = new long[batch.windows().length];
         this.passes = new Preparer.Pass[partitions.size()];
@@ -89,7 +91,13 @@ final class BatchRun {
             }
         }
         exchange.requireWholeMail();
-        node.fibers().forEach(places(), this::sync);
+        encodings.forEach(
+                batch.lastWindow(),
+                places(),
+                place -> changesByPartition.get(place).stream()
+                        .mapToLong(WindowChanges::bytes)
+                        .sum(),
+                this::sync);
         return new Report.Finished(batch.number(), results);
     }
 
@@ -159,7 +167,7 @@ final class BatchRun {
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);
         if (index == 0) {
-            cutter = new Cutter(node, plan, batch, loop, shares);
+            cutter = new Cutter(node, plan, batch, loop, shares, encodings);
         }
     }
 
@@ -200,6 +208,7 @@ final class BatchRun {
         PassInput input = passes[place].input();
         boolean marked = node.catalog().job().isIncremental() && input.records() > 0;
         log(place).sync(batch, changesByPartition.get(place), marked ? input.end() : null);
+        changesByPartition.get(place).clear();
         if (marked) {
             preparer(place).release(input.end());
         }

@@ -11,6 +11,7 @@ import dev.windlass.engine.protocol.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,18 +43,26 @@ final class Cutter {
     private final int pass;
     private final WindowLoop loop;
     private final Map<WindowLoop.Share, StateLog> logs;
+    private final Encodings encodings;
     private final Deque<Attachment.Cut> lineage = new ArrayDeque<>();
     private Attachment.@Nullable Cut unrecorded;
     private long dueAt;
     private int lastCutBarriers;
 
-    Cutter(NodeContext node, Plan plan, Batch batch, WindowLoop loop, Map<WindowLoop.Share, StateLog> logs) {
+    Cutter(
+            NodeContext node,
+            Plan plan,
+            Batch batch,
+            WindowLoop loop,
+            Map<WindowLoop.Share, StateLog> logs,
+            Encodings encodings) {
         this.node = node;
         this.plan = plan;
         this.window = loop.window();
         this.pass = batch.pass();
         this.loop = loop;
         this.logs = logs;
+        this.encodings = encodings;
         this.dueAt = firstDueAt();
     }
 
@@ -107,7 +116,12 @@ final class Cutter {
         if (lineage.size() > KEPT_CUTS) {
             lineage.remove();
         }
-        node.fibers().forEach(logs.entrySet(), entry -> {
+        IdentityHashMap<WindowLoop.Share, Long> bytes = new IdentityHashMap<>();
+        if (node.memory().guard().isPresent()) {
+            node.fibers()
+                    .compute(1, () -> logs.keySet().forEach(share -> bytes.put(share, loop.largestPartBytes(share))));
+        }
+        encodings.forEach(window, logs.entrySet(), entry -> bytes.getOrDefault(entry.getKey(), 0L), entry -> {
             List<Supplier<CutPart>> parts = node.fibers().compute(() -> loop.save(entry.getKey()));
             node.fibers()
                     .retry(

@@ -155,7 +155,7 @@ final class Preparer {
     private List<Runnable> tasks() {
         List<WindowCount> ahead = log.backlog().first(WINDOWS_AHEAD);
         List<Runnable> tasks = new ArrayList<>();
-        long room = PassSize.bytesForPartition(node);
+        long room = PassSize.preparedBytes(node);
         for (WindowCount count : ahead) {
             Pass next = nextPassWithin(count.window(), room);
             long before = next.input().records();
@@ -191,7 +191,7 @@ final class Preparer {
      */
     private Pass nextPassWithin(long window, long room) {
         Pass next = nextPass(window);
-        if (next.number() == 0 && next.input().bytes() - PassSize.bytesForPartition(node) > room) {
+        if (next.number() == 0 && next.input().bytes() - PassSize.preparedBytes(node) > room) {
             nextPasses.remove(window);
         }
         return nextPass(window);

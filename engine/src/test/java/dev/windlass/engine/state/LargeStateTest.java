@@ -89,7 +89,7 @@ class LargeStateTest {
     @Test
     void marksAnswerAlikeWhereverTheyAreKept() {
         SplittableRandom random = new SplittableRandom(1);
-        int[] sizes = new int[2_000];
+        int[] sizes = new int[5_000];
         try (CarriedState small = new CarriedState(JOB, 0, 1, new PagePool(64, Long.MAX_VALUE, arena), folder)) {
             int floor = -1;
             for (int window = 0; window < sizes.length; window++) {
@@ -98,13 +98,13 @@ class LargeStateTest {
                     small.table(TABLE).insert(random.nextInt(5) == 0 ? random.nextLong() : 0);
                 }
                 sizes[window] = small.table(TABLE).size();
-                if (random.nextInt(40) == 0) {
-                    window = Math.max(floor, window - random.nextInt(30));
+                if (random.nextInt(500) == 0) {
+                    window = Math.max(floor, window - random.nextInt(500));
                     small.rollBackTo(Version.endOf(window));
                 }
-                floor = Math.max(floor, window - 100);
+                floor = Math.max(floor, window - 600);
                 small.forgetBefore(floor);
-                for (int kept = floor + 1; kept <= window; kept++) {
+                for (int kept = floor + 1; kept <= window; kept += random.nextInt(1, 20)) {
                     int size = small.read(kept, view -> view.table(TABLE).size());
                     assertThat(size).isEqualTo(sizes[kept]);
                 }

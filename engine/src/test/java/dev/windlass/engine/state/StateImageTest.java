@@ -66,6 +66,28 @@ class StateImageTest {
         assertThat(pool.usedBytes()).isZero();
     }
 
+    /** It has so many windows that their marks are spilled, and a roll-back reaches into those. */
+    @Test
+    void aLongHistoryReadsTheSameAfterReopening() {
+        SplittableRandom random = new SplittableRandom(1);
+        TreeMap<Long, List<String>> published = new TreeMap<>();
+        for (long window = 0; window < 1_200; window++) {
+            writePass(window, 0, random);
+            if (window % 50 == 0) {
+                published.put(window, read(state, window));
+            }
+        }
+        state.forgetBefore(149);
+        StateImage image = state.image(700);
+        write(image, () -> state.rollBackTo(Version.endOf(710)));
+        reopen(image);
+
+        assertThat(folder.names()).anyMatch(name -> name.contains("marks"));
+        published
+                .subMap(150L, 701L)
+                .forEach((kept, contents) -> assertThat(read(state, kept)).isEqualTo(contents));
+    }
+
     /** An index that is built at one go has not seen its rows in order. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

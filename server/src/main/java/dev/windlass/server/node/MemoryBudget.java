@@ -145,7 +145,8 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
         long regionBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("G1HeapRegionSize")
                 .getValue());
-        return new MemoryAccount(accountedBytes(heapBytes - (usesTls ? TLS_HEAP_BYTES : 0)), Math.max(1, regionBytes));
+        return new MemoryAccount(
+                accountedBytes(heapBytes - (usesTls ? TLS_HEAP_BYTES : 0)), Math.max(1, regionBytes), new JvmHeap());
     }
 
     /** Returns the room for compiled code. Left alone, the JVM keeps code that it no longer runs until it has 240 MiB. */

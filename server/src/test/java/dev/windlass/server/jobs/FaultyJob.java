@@ -60,9 +60,13 @@ public final class FaultyJob implements Job {
     }
 
     static Path writeJar(Path directory) throws IOException {
+        return writeJar(directory, FaultyJob.class);
+    }
+
+    static Path writeJar(Path directory, Class<? extends Job> job) throws IOException {
         Path jar = directory.resolve("faulty.jar");
         try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
-            for (Class<?> type : FaultyJob.class.getNestMembers()) {
+            for (Class<?> type : job.getNestMembers()) {
                 String name = type.getName().replace('.', '/') + ".class";
                 out.putNextEntry(new JarEntry(name));
                 try (InputStream in = type.getClassLoader().getResourceAsStream(name)) {

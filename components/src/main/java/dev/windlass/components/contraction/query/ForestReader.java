@@ -66,10 +66,12 @@ public final class ForestReader extends LabelReader implements RingReader {
         if (start == null || end == null || !start.root().equals(end.root())) {
             return new Path(false, List.of(), true);
         }
-        List<Hook> hooks = new PathSearch(window, start.root().address()).between(start.address(), end.address());
-        return hooks == null
-                ? new Path(true, null, true)
-                : new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks));
+        try (PathSearch search = new PathSearch(window, start.root().address())) {
+            List<Hook> hooks = search.between(start.address(), end.address());
+            return hooks == null
+                    ? new Path(true, null, true)
+                    : new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks));
+        }
     }
 
     @Override

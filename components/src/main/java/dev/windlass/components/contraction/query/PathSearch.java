@@ -24,10 +24,21 @@ import org.jspecify.annotations.Nullable;
  * explains an equality (Nieuwenhuis and Oliveras). The latest hook between two accounts is the one that joined them, so
  * its link is on their path. That leaves a smaller gap on each side of the link. All gaps share each round of questions.
  */
-final class PathSearch {
+final class PathSearch implements AutoCloseable {
+    /** A hook with its gap, or the link that is made of them. */
+    private static final int BYTES_PER_HOOK = 500;
+
+    /**
+     * A search for a path that needs more hooks makes room for the longest path at once. So a crowd of them is turned away
+     * early, and those that go on can finish.
+     */
+    private static final int HOOKS_OF_A_SHORT_PATH = 512;
+
     private final PublishedWindow window;
     private final long root;
     private final Map<Long, Hook> hooks = new HashMap<>();
+    private int hooksIfLong;
+    private long heldBytes;
 
     PathSearch(PublishedWindow window, long root) {
         this.window = window;
@@ -37,6 +48,7 @@ final class PathSearch {
     /** Returns the hooks whose links lead from one address to another, or null if there are too many. */
     @Nullable
     List<Hook> between(long from, long to) {
+        hooksIfLong = RingReader.MAX_PATH_LINKS;
         Gap first = new Gap(from, to);
         List<Gap> splitOff = new ArrayList<>();
         search(List.of(first), (gap, latest) -> {
@@ -76,6 +88,11 @@ final class PathSearch {
         return accounts;
     }
 
+    @Override
+    public void close() {
+        window.release(heldBytes);
+    }
+
     /** Moves each account up within the part that a link joined, and returns the hooks that are needed to go on. */
     private Set<Long> climbParts(List<Long> accounts, List<Hook> links) {
         Set<Long> missing = new HashSet<>();
@@ -92,6 +109,12 @@ final class PathSearch {
     }
 
     private void fetch(Set<Long> accounts) {
+        int count = hooks.size() + accounts.size();
+        long bytes = (long) BYTES_PER_HOOK * (count > HOOKS_OF_A_SHORT_PATH ? Math.max(count, hooksIfLong) : count);
+        if (bytes > heldBytes) {
+            window.hold(bytes - heldBytes);
+            heldBytes = bytes;
+        }
         Map<Long, Hook> fetched = HookReads.fetch(window, accounts);
         if (fetched.isEmpty()) {
             throw new IllegalStateException("The stored hooks do not join two accounts of one component");

@@ -1,0 +1,87 @@
+package dev.windlass.engine.memory;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Stops loops before they fill the heap. The account knows only their saved state, between turns. This goes by what the heap really
+ * holds, and so also sees a turn's own rows and a job's own objects. Any thread may use it.
+ */
+public final class HeapGuard {
+    /** From this share of the heap on it has the garbage collected, to learn how much is live. */
+    private static final double SUSPECT_SHARE = 0.88;
+
+    /** Loops stop here. The gap to the above keeps collections apart. */
+    private static final double FULL_SHARE = 0.82;
+
+    /** Loops that are within their own part of the account go on until here, so that calls cannot stop them. */
+    private static final double LAST_SHARE = 0.92;
+
+    private static final double GROWTH_BETWEEN_COLLECTIONS = 0.03;
+
+    /** For an array of this share, it matters whether young objects are live. */
+    private static final double LARGE_SHARE = 0.05;
+
+    private final Heap heap;
+    private final MemoryAccount account;
+
+    /** What threads have been let through with, and may not have allocated yet. */
+    private final AtomicLong pendingBytes = new AtomicLong();
+
+    private volatile long lastLiveBytes;
+
+    HeapGuard(Heap heap, MemoryAccount account) {
+        this.heap = heap;
+        this.account = account;
+    }
+
+    /** Makes something of about that size if there is room for it, and otherwise throws the refusal. */
+    public <T> T admit(long bytes, Supplier<T> maker, Supplier<RuntimeException> refusal) {
+        pendingBytes.addAndGet(bytes);
+        try {
+            if (isSuspect() && !hasRoom()) {
+                throw refusal.get();
+            }
+            return maker.get();
+        } finally {
+            pendingBytes.addAndGet(-bytes);
+        }
+    }
+
+    private boolean isSuspect() {
+        long pending = pendingBytes.get();
+        long older = heap.olderBytes();
+        // Live objects are never more than this.
+        long live = Math.min(lastLiveBytes, older);
+        return older + pending > Math.max(share(SUSPECT_SHARE), live + share(GROWTH_BETWEEN_COLLECTIONS))
+                || (pending > share(LARGE_SHARE) && heap.usedBytes() + pending > share(1 - LARGE_SHARE));
+    }
+
+    private synchronized boolean hasRoom() {
+        if (!isSuspect()) {
+            return true;
+        }
+        heap.collect();
+        long live = heap.usedBytes();
+        long needed = live + pendingBytes.get();
+        boolean fits = needed <= share(FULL_SHARE)
+                || (needed <= share(LAST_SHARE) && needed - othersBytes() <= Use.PASSES.ownBytes(account.heapBytes()));
+        lastLiveBytes = fits ? live : 0;
+        return fits;
+    }
+
+    /** Returns what the node's own objects and all other uses may hold. */
+    private long othersBytes() {
+        return heap.maxBytes()
+                - account.heapBytes()
+                + Arrays.stream(Use.values())
+                        .filter(use -> use != Use.PASSES)
+                        .mapToLong(account::reservedBytes)
+                        .sum();
+    }
+
+    private long share(double share) {
+        return (long) (heap.maxBytes() * share);
+    }
+}

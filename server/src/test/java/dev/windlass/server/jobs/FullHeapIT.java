@@ -1,0 +1,97 @@
+package dev.windlass.server.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.server.support.Caller;
+import dev.windlass.server.support.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What does not fit in a real node's heap fails, with its cause, and the node lives. */
+class FullHeapIT {
+    private static final Map<String, String> USUAL_HEAP = Map.of("WINDLASS_JAVA_OPTS", "");
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void tooManyMessagesFailTheirWindowAndEarlierOnesStayReadable() throws IOException {
+        Path jar = FaultyJob.writeJar(directory, FloodJob.class);
+        try (RunningCluster cluster =
+                create("--partitions", "1", "--job", FloodJob.class.getName(), "--jar", jar.toString())) {
+            TutorialIT.send(cluster, "few", Caller.CSV, "time,messages\n0,5000");
+            cluster.publish(0);
+            TutorialIT.send(cluster, "many", Caller.CSV, "time,messages\n60000,15000000");
+
+            assertFailsForHeap(cluster, 1);
+            assertThat(cluster.get(0, "/v1/stores/received/entry?key=7").text()).contains(":5}");
+        }
+    }
+
+    @Test
+    void aWindowOfPropagationThatDoesNotFitFails() throws IOException {
+        try (RunningCluster cluster = create("--job", "propagation")) {
+            SplittableRandom random = new SplittableRandom(1);
+            for (int batch = 0; batch < 70; batch++) {
+                long[] triples = random.longs(30_000).toArray();
+                IntStream.range(0, 10_000).forEach(link -> triples[3 * link + 2] = 0);
+                String key = "batch-" + batch;
+                cluster.ask(0, node -> node.links(key, Caller.BINARY, Caller.binary(triples)))
+                        .text();
+            }
+
+            assertFailsForHeap(cluster, 0);
+        }
+    }
+
+    @Test
+    void ofACrowdOfLongPathsSomeAreAnsweredAndTheRestAreToldToComeBack() throws Exception {
+        try (RunningCluster cluster = create();
+                ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            String chain = IntStream.range(0, 3_000)
+                    .mapToObj(link -> "a" + link + ",a" + (link + 1) + "," + link + "\n")
+                    .collect(Collectors.joining());
+            cluster.ask(0, node -> node.csv("chain", chain)).text();
+            cluster.publish(0);
+            Callable<Integer> read =
+                    () -> cluster.node(0).get("/v1/path?from=a0&to=a3000").status();
+
+            List<Future<Integer>> statuses = readers.invokeAll(Collections.nCopies(20, read));
+
+            assertThat(statuses).map(Future::get).containsOnly(200, 429);
+        }
+    }
+
+    private RunningCluster create(String... options) throws IOException {
+        String[] all = Stream.concat(Stream.of("--clock", "manual", "--memory", "500m"), Stream.of(options))
+                .toArray(String[]::new);
+        return RunningCluster.createWith(USUAL_HEAP, directory, 1, all);
+    }
+
+    private static void assertFailsForHeap(RunningCluster cluster, long window) throws IOException {
+        ProcessHandle process = cluster.process(0);
+        cluster.ask(0, node -> node.watermark((window + 1) * 60_000)).text();
+        RunningCluster.await(
+                "the failure", () -> !process.isAlive() || failureOf(cluster).contains("Window"));
+
+        assertThat(process.isAlive()).isTrue();
+        assertThat(failureOf(cluster)).contains("Window " + window + " needs more than", "--memory");
+    }
+
+    private static String failureOf(RunningCluster cluster) {
+        return cluster.get(0, "/v1/status").json().get("job_failure").toString();
+    }
+}
