@@ -32,14 +32,23 @@ public final class QueryQueue {
         return answer(query, request, window, () -> true);
     }
 
-    /** Like {@link #answer(Query, Rows, long)}, but fails without any work if the answer is no longer wanted when it is due. */
+    /** Like {@link #answer(Query, Rows, long)}, but fails once the answer is no longer wanted: when it is due, or in a long read of old values. */
     public CompletableFuture<Rows> answer(Query query, Rows request, long window, BooleanSupplier stillWanted) {
         CompletableFuture<Query> itsTurn = new CompletableFuture<>();
         CompletableFuture<Rows> answer = itsTurn.thenApply(due -> {
-            if (!stillWanted.getAsBoolean()) {
-                throw EngineException.unavailable("Query '" + due.name() + "' has waited too long for its partition");
+            Runnable requireWanted = () -> {
+                if (!stillWanted.getAsBoolean()) {
+                    throw EngineException.unavailable("Query '" + due.name() + "' has taken too long in its partition");
+                }
+            };
+            requireWanted.run();
+            try {
+                return state.answer(due, request, window, requireWanted);
+            } catch (EngineException e) {
+                // Thrown inside the query, that would count as the job's failure.
+                requireWanted.run();
+                throw e;
             }
-            return state.answer(due, request, window);
         });
         add(() -> itsTurn.complete(query));
         return answer;

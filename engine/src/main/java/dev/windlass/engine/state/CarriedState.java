@@ -141,12 +141,12 @@ public final class CarriedState implements AutoCloseable {
 
     /** Returns a table as the window before the current one left it, for use while holding the monitor. */
     public TableView tableBefore(TableSpec spec) {
-        return new View(latest.window()).tableBefore(spec);
+        return new View(latest.window(), () -> {}).tableBefore(spec);
     }
 
     /** Like {@link #tableBefore}, for an archive. */
     public ArchiveView archiveBefore(ArchiveSpec spec) {
-        return new View(latest.window()).archiveBefore(spec);
+        return new View(latest.window(), () -> {}).archiveBefore(spec);
     }
 
     public synchronized <T> T cache(Class<T> type, Supplier<T> create) {
@@ -335,8 +335,14 @@ public final class CarriedState implements AutoCloseable {
 
     /** Answers a query about a window that has finished here. */
     public Rows answer(Query query, Rows request, long window) {
+        return answer(query, request, window, () -> {});
+    }
+
+    /** Like {@link #answer(Query, Rows, long)}. {@code onLongRead} is called during long reads of old values, and may end the query by throwing. */
+    public Rows answer(Query query, Rows request, long window, Runnable onLongRead) {
         return read(
                 window,
+                onLongRead,
                 view -> JobCode.call(
                         () -> "Query '" + query.name() + "' failed in partition " + partition,
                         () -> query.handler().answer(request, view)));
@@ -362,6 +368,10 @@ public final class CarriedState implements AutoCloseable {
 
     /** Reads a window that has finished here, beside any step of a later one. The view is valid only during the call. */
     public <T> T read(long window, Function<PartitionView, T> reader) {
+        return read(window, () -> {}, reader);
+    }
+
+    private <T> T read(long window, Runnable onLongRead, Function<PartitionView, T> reader) {
         shape.readLock().lock();
         try {
             requireUsable();
@@ -371,7 +381,7 @@ public final class CarriedState implements AutoCloseable {
             if (window <= floor) {
                 throw EngineException.noLongerKept(window);
             }
-            return reader.apply(new View(window));
+            return reader.apply(new View(window, onLongRead));
         } finally {
             shape.readLock().unlock();
             // The reader may have met a damaged page, or files that this state's successor has begun to use.
@@ -453,8 +463,10 @@ public final class CarriedState implements AutoCloseable {
 
     private final class View implements PartitionView {
         private final long window;
+        private final Runnable onLongRead;
 
-        View(long window) {
+        View(long window, Runnable onLongRead) {
+            this.onLongRead = onLongRead;
             this.window = window;
         }
 
@@ -470,7 +482,7 @@ public final class CarriedState implements AutoCloseable {
 
         @Override
         public TableView table(TableSpec spec) {
-            return declared(tables, spec.name()).asOf(window);
+            return declared(tables, spec.name()).asOf(window, onLongRead);
         }
 
         @Override
@@ -480,7 +492,7 @@ public final class CarriedState implements AutoCloseable {
 
         @Override
         public TableView tableBefore(TableSpec spec) {
-            return declared(tables, spec.name()).asOf(window - 1);
+            return declared(tables, spec.name()).asOf(window - 1, onLongRead);
         }
 
         @Override

@@ -14,16 +14,16 @@ import java.lang.invoke.VarHandle;
  * <p>An entry is as wide as a row. In place of the key it holds the slot, and how far back the block's previous entry is.
  * A chain may lead to entries that have been dropped, but nobody follows it that far.
  *
- * <p>Other threads may use a {@link Reader} while the writer adds entries. The writer stores an entry, then the block's head, and then the
+ * <p>Other threads may read {@link OldValues} while the writer adds entries. The writer stores an entry, then the block's head, and then the
  * row's new value. A reader loads them in the opposite order, so if it has seen the new value it also finds the old one.
  */
 final class UndoLog implements AutoCloseable {
     /** Comes before every entry. */
-    private static final long NO_ENTRY = -1;
+    static final long NO_ENTRY = -1;
 
     private static final long MAX_DISTANCE = 0xffff_ffffL;
 
-    private static final int BLOCK_ROWS = 16;
+    static final int BLOCK_ROWS = 16;
     private static final long BLOCK_MASK = (1 << BLOCK_ROWS) - 1;
 
     private final PagedRows rows;
@@ -97,9 +97,15 @@ final class UndoLog implements AutoCloseable {
         VarHandle.releaseFence();
     }
 
-    /** Returns a reader of the values that rows had when the log had that size. */
-    Reader readerAt(long logSize) {
-        return new Reader(logSize);
+    /** Returns a field of the values that an entry holds. */
+    long valueOf(long entry, int field) {
+        return entries.getLong(entry * width + field);
+    }
+
+    /** Returns the newest entry of a row's block if the row may have one from {@code first} on, or else {@link #NO_ENTRY}. */
+    long chainOf(int slot, long first) {
+        long head = size == first ? 0 : heads.getLongOrZero(slot / BLOCK_ROWS);
+        return (head & bitOf(slot)) == 0 || newestIn(head) < first ? NO_ENTRY : newestIn(head);
     }
 
     boolean hasInMemoryFrom(long entry) {
@@ -187,7 +193,7 @@ final class UndoLog implements AutoCloseable {
         return newest < base ? 0 : (newest - base + 1) << Integer.SIZE | (head & BLOCK_MASK);
     }
 
-    private long previous(long entry) {
+    long previous(long entry) {
         return previous(entry, entries.getLong(entry * width));
     }
 
@@ -195,51 +201,7 @@ final class UndoLog implements AutoCloseable {
         return (link & MAX_DISTANCE) == 0 ? NO_ENTRY : entry - (link & MAX_DISTANCE);
     }
 
-    private static long bitOf(int slot) {
+    static long bitOf(int slot) {
         return 1L << (slot & (BLOCK_ROWS - 1));
-    }
-
-    /** Keeps what it has found in the last block's chain, so that a scan follows each chain once. It is for one thread, until the next rollback. */
-    final class Reader {
-        private final long logSize;
-        private long[] oldValues = {};
-        private long chainStart = NO_ENTRY;
-
-        /** A bit for each row of that block that has {@link #oldValues}. */
-        private long found;
-
-        private Reader(long logSize) {
-            this.logSize = logSize;
-        }
-
-        long get(int slot, int field) {
-            long newest = rows.get(slot, field);
-            VarHandle.acquireFence();
-            long head = size == logSize ? 0 : heads.getLongOrZero(slot / BLOCK_ROWS);
-            if ((head & bitOf(slot)) == 0 || newestIn(head) < logSize) {
-                return newest;
-            }
-            VarHandle.acquireFence();
-            if (newestIn(head) != chainStart) {
-                follow(newestIn(head));
-            }
-            return (found & bitOf(slot)) == 0 ? newest : oldValues[slot % BLOCK_ROWS * width + field];
-        }
-
-        private void follow(long start) {
-            chainStart = NO_ENTRY;
-            found = 0;
-            if (oldValues.length == 0) {
-                oldValues = new long[BLOCK_ROWS * width];
-            }
-            for (long entry = start; entry >= logSize; entry = previous(entry)) {
-                int slot = slotOf(entry);
-                found |= bitOf(slot);
-                for (int field = 1; field < width; field++) {
-                    oldValues[slot % BLOCK_ROWS * width + field] = entries.getLong(entry * width + field);
-                }
-            }
-            chainStart = start;
-        }
     }
 }

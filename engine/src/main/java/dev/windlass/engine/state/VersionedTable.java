@@ -200,8 +200,13 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     /** Returns the table as a window left it. One thread may use the view, also beside a later pass, until the table is next reshaped. */
     TableView asOf(long window) {
+        return asOf(window, () -> {});
+    }
+
+    /** Like {@link #asOf(long)}. {@code onLongRead} is called again and again during one, and may end it by throwing. */
+    TableView asOf(long window, Runnable onLongRead) {
         int size = sizeAt(Version.endOf(window));
-        UndoLog.Reader values = undoLog.readerAt(undoSizeAt(Version.endOf(window)));
+        OldValues values = new OldValues(undoLog, rows, undoSizeAt(Version.endOf(window)), onLongRead);
         return new TableKeys(rows, index) {
             @Override
             public int size() {

@@ -1,20 +1,28 @@
 package dev.windlass.engine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
 import dev.windlass.api.Schema;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
+import dev.windlass.engine.platform.ThreadScheduler;
+import dev.windlass.engine.read.QueryQueue;
 import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +31,7 @@ class LargeStateTest {
     private static final TableSpec TABLE = new TableSpec("table", 2);
     private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(TABLE));
 
-    private final Arena arena = Arena.ofConfined();
+    private final Arena arena = Arena.ofShared();
     private final PagePool pool = new PagePool(PagePool.DEFAULT_PAGE_BYTES, Long.MAX_VALUE, arena);
     private final MemoryFolder folder = new MemoryFolder(4 << 20);
     private final CarriedState state = new CarriedState(JOB, 0, 1, pool, folder);
@@ -135,6 +143,55 @@ class LargeStateTest {
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * rows);
         assertThat(sum).isEqualTo(rows * (rows - 1L) / 2);
+    }
+
+    /** Row 5 shares its block with rows that change in every window, so only the whole chain tells that it has not. */
+    @Test
+    void rowsThatChangeInEveryWindowAreReadWithoutWalkingAllTheirValues() {
+        int rows = 160;
+        int windows = 500;
+        writeBusyRows(rows, windows);
+        int[] stretches = {0};
+        Query all = new Query("all", Routing.BY_KEY, (_, view) -> {
+            Rows values = new Rows(1);
+            TableView table = view.table(TABLE);
+            IntStream.range(0, 3 * rows).forEach(index -> values.add(table.get(index * 17 % rows, 1)));
+            return values;
+        });
+
+        Rows values = state.answer(all, new Rows(1), 3, () -> stretches[0]++);
+
+        for (int index = 0; index < values.size(); index++) {
+            int slot = index * 17 % rows;
+            assertThat(values.get(index, 0)).isEqualTo(slot + 1_000L * (slot == 5 ? 1 : 3));
+        }
+        assertThat(stretches[0]).isBetween(1, windows);
+    }
+
+    @Test
+    void aLongReadStopsWhenItsCallerHasGone() {
+        writeBusyRows(16, 500);
+        Query one = new Query("one", Routing.BY_KEY, (request, view) -> {
+            request.add(view.table(TABLE).get(5, 1));
+            return request;
+        });
+        int[] asked = {0};
+
+        var answer = new QueryQueue(state, new ThreadScheduler(1)).answer(one, new Rows(1), 3, () -> ++asked[0] < 5);
+
+        assertThatThrownBy(answer::join).hasMessageContaining("taken too long").hasMessageNotContaining("failed");
+    }
+
+    private void writeBusyRows(int rows, int windows) {
+        for (int window = 0; window < windows; window++) {
+            state.enter(window, 0);
+            Table table = state.table(TABLE);
+            for (int key = 0; key < rows; key++) {
+                if (key != 5 || window <= 1) {
+                    table.set(table.insert(key), 1, key + 1_000L * window);
+                }
+            }
+        }
     }
 
     private void insertTexts(int from, int to) {
