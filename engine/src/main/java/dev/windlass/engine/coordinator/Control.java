@@ -244,9 +244,9 @@ record Control(
 
     Control withHistory(History next) {
         Attachment.Cut cut = cut();
+        boolean keepsCut = cut != null && cut.window() > next.published();
         Underway stillNeeded = new Underway(
-                next.published() == published() ? passes() : Passes.NONE,
-                cut != null && cut.window() > next.published() ? cut : null);
+                keepsCut || next.published() == published() ? passes() : Passes.NONE, keepsCut ? cut : null);
         return new Control(
                 term,
                 coordinator,

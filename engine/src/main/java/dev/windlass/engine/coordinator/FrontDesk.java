@@ -51,7 +51,7 @@ final class FrontDesk {
             coordinator.get().failures().notePlannedStop(request.node());
             return new Request.Done();
         });
-        rpc.serve(CoordinatorCalls.RecordCut.class, request -> desk.recordCut(request.cut(), request.pass()));
+        rpc.serve(CoordinatorCalls.RecordCut.class, desk::recordCut);
     }
 
     private Commit commitOf(long window) {
@@ -142,15 +142,19 @@ final class FrontDesk {
         return new Request.Done();
     }
 
-    private Request.Done recordCut(Attachment.Cut cut, int pass) {
+    private Request.Done recordCut(CoordinatorCalls.RecordCut request) {
+        Attachment.Cut cut = request.cut();
         Predicate<Control> isNewer = control -> control.plan().epoch() == cut.epoch()
                 && cut.window() > control.published()
-                && pass == control.passes().count()
+                && request.pass() == control.passes().count()
                 && (control.cut() == null || control.cut().barriers() < cut.barriers());
         coordinator
                 .get()
                 .propose(
-                        control -> isNewer.test(control) ? control.withCut(cut) : control,
+                        control -> isNewer.test(control)
+                                ? control.withPasses(control.passes().withCutOf(request.build(), request.usedCache()))
+                                        .withCut(cut)
+                                : control,
                         (control, _) -> cut.equals(control.cut()),
                         "The cut is not recorded yet");
         return new Request.Done();

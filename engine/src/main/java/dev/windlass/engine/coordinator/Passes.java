@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param supersteps of the longest
  * @param totals of the last
- * @param build of the job that ran them
+ * @param build of the job that ran them, and the pass after them as far as it has been cut
  * @param usedCache whether a later pass may need something that is only in the processes that ran these
  */
 record Passes(int count, long records, int supersteps, List<Commit.Total> totals, long build, boolean usedCache) {
@@ -26,8 +26,13 @@ record Passes(int count, long records, int supersteps, List<Commit.Total> totals
                 usedCache || pass.usedCache());
     }
 
-    /** Tells whether a node can go on from these passes in a new plan. */
+    /** Notes what a cut of the next pass depends on. */
+    Passes withCutOf(long itsBuild, boolean itUsedCache) {
+        return new Passes(count, records, supersteps, totals, itsBuild, usedCache || itUsedCache);
+    }
+
+    /** Tells whether a node can go on from these passes, and from a cut of the next, in a new plan. */
     boolean canBeContinuedBy(Report member) {
-        return count == 0 || (!usedCache && member.build() == build);
+        return !usedCache && member.build() == build;
     }
 }

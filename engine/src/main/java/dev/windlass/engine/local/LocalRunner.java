@@ -144,6 +144,7 @@ public final class LocalRunner implements AutoCloseable {
             Tally tally = loops.superstep(mail);
             loops.advance(tally, mail);
             messages += tally.loops().getFirst().messages();
+            windowUsedCache |= tally.usedCache();
             if (options.restoreAtEverySuperstep()
                     && !windowUsedCache
                     && loops.oldest().canCut()) {

@@ -30,7 +30,7 @@ public final class PartitionLoop {
     private long[] totals;
     private long work;
     private long records;
-    private boolean usedCache;
+    private volatile boolean usedCache;
     private @Nullable EngineException failure;
 
     public PartitionLoop(Catalog catalog, long window, int pass, int partition, int partitions) {
@@ -62,7 +62,7 @@ public final class PartitionLoop {
             runJob("while preparing the input of loop " + stage, () -> emitted.forEach(run::prepare));
         }
         CarriedState usable = run.stateUse() == StateUse.THROUGHOUT ? state : null;
-        Turn.Stepping turn = new Turn.Stepping(catalog, usable, run.input(), position, unread, lane);
+        Turn.Stepping turn = new Turn.Stepping(catalog, usable, run.input().batches(), position, unread, lane);
         runJob("in superstep " + position.barriers(), usable, loop -> {
             if (position.superstep() == 0) {
                 loop.entry(turn);
@@ -80,9 +80,14 @@ public final class PartitionLoop {
         return new Outcome(changes(state), totals, records + work, usedCache);
     }
 
+    boolean usedCache() {
+        return usedCache;
+    }
+
     /** Returns what the loop's state takes, with the input that an earlier loop has given it. The log's input is counted there. */
     synchronized long heapBytes(MemoryAccount memory) {
-        return run.state().heapBytes(memory) + (stage == 0 ? 0 : memory.sizeOf(run.input()));
+        return run.state().heapBytes(memory)
+                + (stage == 0 ? 0 : memory.sizeOf(run.input().batches()));
     }
 
     synchronized long largestPartBytes(CarriedState state) {
@@ -96,7 +101,9 @@ public final class PartitionLoop {
         parts.add(new CutPart.Taken(records));
         parts.add(new CutPart.Carried(changes(state)));
         if (stage > 0) {
-            run.input().forEach(batch -> parts.add(new CutPart.Input(batch)));
+            run.input().batches().forEach(batch -> parts.add(new CutPart.Input(batch)));
+        } else {
+            parts.addAll(run.input().describe());
         }
         parts.addAll(run.state().save());
         return parts;
@@ -124,7 +131,7 @@ public final class PartitionLoop {
     public synchronized void restoreLoggedInput(List<Rows> input) {
         records = input.stream().mapToLong(Rows::size).sum();
         if (stage == 0) {
-            runJob("while preparing its input", () -> input.forEach(run::addInput));
+            runJob("while preparing its input", () -> run.input().restoreFrom(input));
         }
     }
 
@@ -133,16 +140,19 @@ public final class PartitionLoop {
     }
 
     synchronized void restoreInput(Rows batch) {
-        run.input().add(batch);
+        run.input().restoreBatch(batch);
     }
 
     synchronized void restoreRows(CutPart.LoopRows rows) {
-        run.state().restore(rows);
+        if (!run.input().restoreDescription(rows)) {
+            run.state().restore(rows);
+        }
     }
 
     private List<Rows> finishStage(CarriedState state, Position position, List<Mail.Parcel> inbox) {
         CarriedState usable = run.stateUse() == StateUse.NEVER ? null : state;
-        Turn.Finishing turn = new Turn.Finishing(catalog, usable, run.input(), position.aggregated(), inbox, totals);
+        Turn.Finishing turn =
+                new Turn.Finishing(catalog, usable, run.input().batches(), position.aggregated(), inbox, totals);
         runJob("at the finish, after " + position.barriers() + " supersteps", usable, loop -> loop.finish(turn));
         count(turn);
         return turn.emitted();
@@ -150,7 +160,9 @@ public final class PartitionLoop {
 
     private void count(Turn turn) {
         work += turn.received();
-        usedCache |= turn.usedCache();
+        if (turn.usedCache()) {
+            usedCache = true;
+        }
     }
 
     private StageRun newRun(int stageNumber) {

@@ -57,6 +57,10 @@ public final class WindowLoop {
                 && (!finishesLoop || stateUse(stage - 1) == StateUse.NEVER);
     }
 
+    boolean usedCache() {
+        return shares.stream().anyMatch(share -> share.loop().usedCache());
+    }
+
     Step beginStep(Mail outgoing) {
         return new Step(inbox.in(outgoing));
     }

@@ -43,5 +43,6 @@ public final class CoordinatorCalls {
     public record AnnounceStop(int node) implements Request<Request.Done> {}
 
     /** Says that every partition has stored a cut. Answered once a later plan would resume from it. */
-    public record RecordCut(Attachment.Cut cut, int pass) implements Request<Request.Done> {}
+    public record RecordCut(Attachment.Cut cut, int pass, long build, boolean usedCache)
+            implements Request<Request.Done> {}
 }

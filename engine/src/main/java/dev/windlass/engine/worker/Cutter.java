@@ -45,7 +45,7 @@ final class Cutter {
     private final Map<WindowLoop.Share, StateLog> logs;
     private final Encodings encodings;
     private final Deque<Attachment.Cut> lineage = new ArrayDeque<>();
-    private Attachment.@Nullable Cut unrecorded;
+    private CoordinatorCalls.@Nullable RecordCut unrecorded;
     private long dueAt;
     private int lastCutBarriers;
 
@@ -97,18 +97,18 @@ final class Cutter {
     void afterBarrier(Tally total) {
         List<Runnable> writes = new ArrayList<>();
         if (unrecorded != null && plan.owners()[0] == node.id()) {
-            var request = new CoordinatorCalls.RecordCut(unrecorded, pass);
+            CoordinatorCalls.RecordCut request = unrecorded;
             writes.add(() -> node.fibers().retry(() -> node.router().callCoordinator(request), _ -> {}));
         }
         unrecorded = null;
         if (total.cutWanted() && loop.canCut()) {
-            writes.add(this::cut);
+            writes.add(() -> cut(total.usedCache()));
         }
         // Both need only end before the next barrier.
         node.fibers().forEach(writes, Runnable::run);
     }
 
-    private void cut() {
+    private void cut(boolean usedCache) {
         long start = node.fibers().now();
         Attachment.Cut cut =
                 new Attachment.Cut(plan.epoch(), window, loop.position().barriers());
@@ -131,7 +131,8 @@ final class Cutter {
                             },
                             _ -> {});
         });
-        unrecorded = cut;
+        unrecorded =
+                new CoordinatorCalls.RecordCut(cut, pass, node.catalog().job().build(), usedCache);
         lastCutBarriers = cut.barriers();
         long end = node.fibers().now();
         dueAt = end + intervalAfter(end - start);

@@ -136,4 +136,31 @@ class DataflowTest {
         request.add(key);
         return runner.open(window).ask(SUM, request).getFirst().get(0, 0);
     }
+
+    @Test
+    void aLoopIsNotRestoredWithoutItsCache() {
+        Job caching = flow -> {
+            flow.declare(SUM, SUMS);
+            flow.source(PAIRS).window().iterate(_ -> new Loop() {
+                @Override
+                public void entry(Superstep step) {
+                    step.cache(StringBuilder.class, StringBuilder::new).append("kept");
+                    step.voteToContinue();
+                }
+
+                @Override
+                public void step(Superstep step) {
+                    int length =
+                            step.cache(StringBuilder.class, StringBuilder::new).length();
+                    step.table(SUMS).set(step.table(SUMS).insert(1), 1, length);
+                }
+            });
+        };
+        var options = LocalRunner.Options.defaults().withRestoreAtEverySuperstep(true);
+        try (LocalRunner runner = new LocalRunner(JobPlan.of(caching, Map.of()), options)) {
+            runner.run(0, List.of(batch(1)));
+
+            assertThat(sum(runner, 0, 1)).isEqualTo(4);
+        }
+    }
 }

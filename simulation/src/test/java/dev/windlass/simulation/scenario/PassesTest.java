@@ -330,4 +330,37 @@ class PassesTest {
 
         assertThat(run.recordsRun()).isGreaterThanOrEqualTo(301);
     }
+
+    /** No pass has finished, so only the cut can say what it depends on. */
+    @ParameterizedTest
+    @EnumSource(names = {"JAR_CHANGES", "NODES_LOSE_A_CACHE"})
+    void aFirstPassStartsAfreshWhenItsCutCannotBeTrusted(Upset upset) {
+        Run run = new Run(1);
+        Scenario s = run.s;
+        s.workload = new Relay(30, 60);
+        s.tuning = s.tuning.withCutEverySupersteps(5);
+        List<Integer> steps = new ArrayList<>();
+        run.superstep = (place, step) -> {
+            // One partition uses it once, and it is not the one that has the cut recorded.
+            if (upset == Upset.NODES_LOSE_A_CACHE && place.partition() == 3 && step.number() == 2) {
+                step.cache(StringBuilder.class, StringBuilder::new);
+            }
+            if (place.partition() == 0) {
+                if (step.number() == 40 && !steps.contains(40)) {
+                    if (upset == Upset.JAR_CHANGES) {
+                        s.cluster.replaceBuild(2);
+                    }
+                    s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), DOWN_MILLIS));
+                }
+                steps.add(step.number());
+            }
+        };
+        s.run(() -> {
+            s.submit(0, 20);
+            s.clients.publish(0);
+            s.clients.verify(1);
+        });
+
+        assertThat(steps.get(steps.indexOf(40) + 1)).isZero();
+    }
 }
