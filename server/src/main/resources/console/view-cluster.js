@@ -51,10 +51,11 @@ function lagOf(summary) {
 }
 
 function budgetsCard(status) {
+  const amount = (budget, value) => (budget.resource === 'rows' ? count(value) : bytes(value));
   const layout = [
     { title: 'Resource', cell: (budget) => budget.resource },
-    { title: 'Needed', numeric: true, cell: (budget) => bytes(budget.needed_bytes) },
-    { title: 'Limit', numeric: true, cell: (budget) => bytes(budget.limit_bytes) },
+    { title: 'Needed', numeric: true, cell: (budget) => amount(budget, budget.needed_bytes) },
+    { title: 'Limit', numeric: true, cell: (budget) => amount(budget, budget.limit_bytes) },
     { title: 'Fullest node', numeric: true, cell: (budget) => budget.node },
   ];
   const hint = 'After losing a node: the memory of the fullest node, and all disks together';

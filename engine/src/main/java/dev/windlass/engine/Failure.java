@@ -37,10 +37,11 @@ public record Failure(
         UNUSABLE_JOURNALS,
         ALL_DOWN,
         SHORT_OF_MEMORY,
-        SHORT_OF_DISK;
+        SHORT_OF_DISK,
+        SHORT_OF_ROWS;
 
         public boolean isShortage() {
-            return this == SHORT_OF_MEMORY || this == SHORT_OF_DISK;
+            return this == SHORT_OF_MEMORY || this == SHORT_OF_DISK || this == SHORT_OF_ROWS;
         }
     }
 

@@ -3,6 +3,7 @@ package dev.windlass.components.contraction;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
 import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.RowLimit;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
@@ -13,6 +14,7 @@ import dev.windlass.components.contraction.store.OldHooks;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.RingReader;
+import java.util.stream.Stream;
 
 /**
  * Keeps components as a forest of accounts, whose roots hold the size and the label. A window's cost follows its links,
@@ -47,6 +49,8 @@ public final class Contraction implements Job {
     public void define(Dataflow flow) {
         flow.declare(Forest.ACCOUNTS, Forest.ARRIVALS, SizeIndex.SIZES, SizeIndex.ENTRIES);
         flow.declare(Joins.ARCHIVE, MergeLog.GROUPS, MergeLog.FORMER_RINGS, MainParts.TAKEOVERS);
+        Stream.of(Forest.ACCOUNTS, MergeLog.GROUPS, SizeIndex.ENTRIES)
+                .forEach(part -> flow.declare(new RowLimit(part.name(), Forest.MAX_REFERENCE)));
         flow.declare(OldHooks.ARCHIVE, Corrections.LINKS);
         flow.declare(Intake.LINKS, HalfLinks.CHANNEL, WaitingLinks.QUESTIONS, WaitingLinks.ANSWERS, Hooks.PROPOSALS);
         flow.declare(PointerJumping.QUESTIONS, PointerJumping.ANSWERS, Attachment.GROUPS);

@@ -47,6 +47,14 @@ public final class Layout {
         return (double) counts.getOrDefault(node, 0) / footprints.size();
     }
 
+    List<Footprint> footprints() {
+        return footprints;
+    }
+
+    int ownerOf(int partition) {
+        return owners[partition];
+    }
+
     long largest(ToLongFunction<Footprint> bytes) {
         return footprints.stream().mapToLong(bytes).max().orElse(0);
     }

@@ -3,5 +3,7 @@ package dev.windlass.engine.budget;
 /** What a cluster can run short of. */
 public enum Resource {
     MEMORY,
-    DISK
+    DISK,
+    /** The numbers by which one partition addresses the rows of a table or an archive. */
+    ROWS
 }

@@ -6,7 +6,7 @@ import java.util.Locale;
  * How full a cluster would be once it has run the input that it has accepted, and has lost a node.
  *
  * @param node the one with the least room
- * @param neededBytes of that node's memory, or of all disks together
+ * @param neededBytes of that node's memory, of all disks together, or a count of rows
  * @param limitBytes the need at which writes are refused
  */
 public record Room(Resource resource, int node, long neededBytes, long limitBytes) {
@@ -39,7 +39,11 @@ public record Room(Resource resource, int node, long neededBytes, long limitByte
             case DISK ->
                 "Node %d has the least room. All nodes need %.0f MiB, the loss of one included, and may use %.0f MiB."
                         + " Enlarge the disks, add nodes, or shorten --keep-links";
+            case ROWS ->
+                "Node %d has a partition that needs %.0f rows in one table or archive, and may have %.0f."
+                        + " Send the input to a new cluster with more --partitions, or shorten --keep if it is old values";
         };
-        return String.format(Locale.ROOT, pattern, node, neededBytes / BYTES_PER_MIB, limitBytes / BYTES_PER_MIB);
+        double unit = resource == Resource.ROWS ? 1 : BYTES_PER_MIB;
+        return String.format(Locale.ROOT, pattern, node, neededBytes / unit, limitBytes / unit);
     }
 }

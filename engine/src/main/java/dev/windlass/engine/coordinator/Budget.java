@@ -10,6 +10,7 @@ import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.budget.RowForecast;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.NodeContext;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Forecasts the cluster's memory and disk from the nodes' reports, and shares out the input for which there is room. */
+/** Forecasts the cluster's memory, disk and rows from the nodes' reports, and shares out the input for which there is room. */
 final class Budget {
     private static final Logger LOG = LoggerFactory.getLogger(Budget.class);
 
@@ -103,6 +104,9 @@ final class Budget {
         boolean allUp = live.size() == roster.lineup().count();
         Forecast disk = unlessStillShort(DiskForecast.of(layout, live, allUp, pendingBytes));
         forecasts.put(Resource.DISK, disk);
+        Optional<Forecast> rows = RowForecast.of(layout, pendingBytes).map(this::unlessStillShort);
+        rows.ifPresent(fullest -> forecasts.put(Resource.ROWS, fullest));
+        Forecast diskOrRows = rows.map(disk::orTighter).orElse(disk);
         if (allUp) {
             rooms().forEach(room -> roomsWithAllUp.put(room.resource(), room));
         }
@@ -111,7 +115,7 @@ final class Budget {
         starved.runWhile(
                 live.values().stream().anyMatch(usage -> tightest.inputBytes() < Math.max(1, usage.wantedBytes())));
         // A pass that takes long will still give memory back, but one that waits for a full disk never ends.
-        boolean mayEase = running && overload == null && tightest.room().resource() == Resource.MEMORY;
+        boolean mayEase = running && overload == null && tightest.room().resource() != Resource.DISK;
         boolean settled = starved.hasReached(SETTLE_MILLIS) && !sinceProgress.isWithin(SETTLE_MILLIS) && !mayEase;
         shortage = starved.isRunning() && (settled || shortage != null || overload != null) ? tightest.room() : null;
         long laterBytes = live.values().stream().mapToLong(Usage::laterBytes).sum();
@@ -119,8 +123,8 @@ final class Budget {
                 ? tightest
                 : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes)
                         .map(this::unlessStillShort)
-                        .map(disk::orTighter)
-                        .orElse(disk);
+                        .map(diskOrRows::orTighter)
+                        .orElse(diskOrRows);
         shareOut(tightest, nextWindow, reports, plan);
         log();
     }

@@ -183,7 +183,7 @@ final class FailureLog {
             case BROKEN_LINK -> "Check the network and the firewalls between the nodes.";
             case UNUSABLE_JOURNALS -> "Look at its log, and check that it can reach all ports of the other nodes.";
             // These say what to do themselves, or need nothing.
-            case SHORT_OF_MEMORY, SHORT_OF_DISK, ALL_DOWN, PLANNED_STOP, OTHER -> "";
+            case SHORT_OF_MEMORY, SHORT_OF_DISK, SHORT_OF_ROWS, ALL_DOWN, PLANNED_STOP, OTHER -> "";
         };
     }
 }

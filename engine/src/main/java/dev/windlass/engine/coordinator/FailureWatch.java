@@ -4,7 +4,6 @@ import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.Failure.Cause;
-import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Health;
 import dev.windlass.engine.health.Lack;
@@ -107,7 +106,11 @@ final class FailureWatch {
         Room shortage = now.reserves().shortage();
         withoutShortage.runWhile(shortage == null);
         if (shortage != null) {
-            Cause cause = shortage.resource() == Resource.MEMORY ? Cause.SHORT_OF_MEMORY : Cause.SHORT_OF_DISK;
+            Cause cause = switch (shortage.resource()) {
+                case MEMORY -> Cause.SHORT_OF_MEMORY;
+                case DISK -> Cause.SHORT_OF_DISK;
+                case ROWS -> Cause.SHORT_OF_ROWS;
+            };
             log.begin(
                     new Failure(shortage.node(), 0, cause, shortage.refusal() + ".", time(), null, Failure.Cost.of(0)));
         }

@@ -6,6 +6,7 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Disk;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.state.Fullness;
 import java.io.UncheckedIOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -28,6 +29,7 @@ final class ReplicaSpace {
     private final Supplier<ReplicaState> state;
     private volatile long diskRestsUntil = Long.MIN_VALUE;
     private volatile long spilledBytes;
+    private volatile Fullness fullness = Fullness.NONE;
 
     /** As this node last heard it as a standby. */
     private volatile Footprint atOwner;
@@ -46,7 +48,8 @@ final class ReplicaSpace {
 
     /** Returns what the state takes while it is in memory. */
     Footprint footprint() {
-        return new Footprint(partition, pages.usedBytes(), spilledBytes);
+        Fullness fullest = fullness;
+        return new Footprint(partition, pages.usedBytes(), spilledBytes, fullest.rows(), fullest.limit());
     }
 
     void noteOwners(Footprint footprint) {
@@ -87,6 +90,7 @@ final class ReplicaSpace {
             }
         });
         spilledBytes = copy.state().spilledBytes();
+        fullness = copy.state().fullness();
     }
 
     /** Does something that the disk may refuse without harm. */

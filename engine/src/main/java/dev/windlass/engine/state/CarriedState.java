@@ -6,6 +6,7 @@ import dev.windlass.api.ArchiveView;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.Query;
+import dev.windlass.api.RowLimit;
 import dev.windlass.api.RowPacking;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
@@ -34,6 +35,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +56,7 @@ public final class CarriedState implements AutoCloseable {
     private final PagePool pool;
     private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
     private final Map<String, PagedArchive> archives = new LinkedHashMap<>();
+    private final Map<String, Integer> rowLimits = new HashMap<>();
     private final WindowTables windowTables;
     private final List<Part> parts = new ArrayList<>();
     private final List<PageLog> logs = new ArrayList<>();
@@ -72,6 +75,7 @@ public final class CarriedState implements AutoCloseable {
     public CarriedState(JobPlan job, int partition, int partitions, PagePool pages, Folder folder) {
         this.partition = partition;
         this.partitions = partitions;
+        job.declared(RowLimit.class).forEach(limit -> rowLimits.put(limit.part(), limit.rows()));
         // A change that is refused a page is left half made, and nothing else would tell.
         this.pool = pages.newAccount(damage::complete);
         try {
@@ -260,6 +264,18 @@ public final class CarriedState implements AutoCloseable {
     /** Returns about how many bytes the newest version holds, without its indexes and its history. */
     public synchronized long contentBytes() {
         return parts.stream().mapToLong(Part::contentBytes).sum();
+    }
+
+    /** Returns that of the table or archive which is nearest to the most rows that it can have. */
+    public synchronized Fullness fullness() {
+        ToIntFunction<String> limitOf = name -> rowLimits.getOrDefault(name, Integer.MAX_VALUE);
+        return Stream.concat(
+                        tables.entrySet().stream()
+                                .map(table -> table.getValue().fullness(limitOf.applyAsInt(table.getKey()))),
+                        archives.entrySet().stream()
+                                .map(archive ->
+                                        new Fullness(archive.getValue().size(), limitOf.applyAsInt(archive.getKey()))))
+                .reduce(Fullness.NONE, Fullness::orFuller);
     }
 
     public synchronized long spilledBytes() {

@@ -21,6 +21,8 @@ final class KeyIndex implements AutoCloseable {
     private static final double LOAD_TO_GROW = 0.83;
     private static final double MAX_LOAD = 0.85;
 
+    static final int MAX_ROWS = rowsAt(LOAD_TO_GROW, MAX_BUCKETS);
+
     /** Growing goes on each time that this many rows have been added. */
     private static final int ROWS_PER_STEP = 64;
 

@@ -56,6 +56,10 @@ final class UndoLog implements AutoCloseable {
         return size;
     }
 
+    Fullness fullness() {
+        return new Fullness(size - base, MAX_DISTANCE);
+    }
+
     /** Loads the heads of some rows, and returns a value that depends on them. */
     long touch(int[] slots, int from, int to) {
         long sum = 0;

@@ -192,6 +192,11 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return rows.contentBytes();
     }
 
+    /** Returns that of the rows or of their old values, whichever is fuller. */
+    Fullness fullness(int maxRows) {
+        return new Fullness(rows.size(), Math.min(maxRows, KeyIndex.MAX_ROWS)).orFuller(undoLog.fullness());
+    }
+
     /** Returns the older rows that a finished window wrote to. */
     ChangedRows changedIn(long window) {
         Version before = Version.endOf(window - 1);

@@ -2,6 +2,11 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Declaration;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.RowLimit;
+import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
@@ -13,6 +18,7 @@ import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.Machine;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -290,6 +297,45 @@ class BudgetTest {
             s.clients.readWhole(0);
             most.forEach(machine -> machine.setDiskFull(false));
             assertWritesGoOn();
+        });
+    }
+
+    @Test
+    void aPartitionThatNearsItsLimitOfRowsHasWritesRefusedAndAllThatWasAcceptedIsPublished() {
+        int limit = 4_000;
+        Workload unlimited = s.workload;
+        s.partitions = 5;
+        s.workload = new Workload() {
+            @Override
+            public JobPlan plan() {
+                JobPlan plan = unlimited.plan();
+                List<Declaration> declarations = plan.declarations().stream()
+                        .map(part -> part instanceof RowLimit rows ? new RowLimit(rows.part(), limit) : part)
+                        .toList();
+                return new JobPlan(plan.input(), plan.stages(), declarations);
+            }
+
+            @Override
+            public void addRecord(Rows batch, long time, RandomGenerator random) {
+                unlimited.addRecord(batch, time, random);
+            }
+
+            @Override
+            public List<String> read(PublishedWindow window) {
+                return unlimited.read(window);
+            }
+
+            @Override
+            public Model newModel() {
+                return unlimited.newModel();
+            }
+        };
+        s.run(() -> {
+            fill(Resource.ROWS);
+
+            assertThat(status().reserves().shortage().neededBytes()).isBetween(limit * 3L / 4, (long) limit);
+            assertThat(status().backlogBytes()).isZero();
+            s.clients.readWhole(status().published());
         });
     }
 

@@ -46,7 +46,7 @@ public final class Forest {
 
     private static final int REFERENCE_BITS = 28;
     private static final int KIND_SHIFT = 62;
-    private static final int MAX_REFERENCE = (1 << REFERENCE_BITS) - 2;
+    public static final int MAX_REFERENCE = (1 << REFERENCE_BITS) - 2;
     private static final long MAX_NUMBER = (1L << (KIND_SHIFT - REFERENCE_BITS)) - 1;
 
     private static final long REFERENCE_MASK = (1 << REFERENCE_BITS) - 1;
