@@ -21,7 +21,9 @@ public final class EngineException extends RuntimeException {
         /** The job's own code threw, or broke a limit. */
         JOB_FAILED,
         /** The call needs more memory than a node can give to one. */
-        TOO_LARGE
+        TOO_LARGE,
+        /** The change was not made, because another may have come in between. Ask again, if it is still wanted. */
+        OVERTAKEN
     }
 
     private final Reason reason;

@@ -10,6 +10,7 @@ import dev.windlass.engine.ingest.Gateway;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Orders;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.read.ExportSeats;
 import dev.windlass.engine.read.Reads;
@@ -117,17 +118,17 @@ public final class Node implements Engine {
 
     @Override
     public void hold(String name, long time, Duration ttl) {
-        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.Hold(name, time, ttl.toMillis())));
+        new Orders(context).send(basis -> new CoordinatorCalls.Hold(name, time, ttl.toMillis(), basis));
     }
 
     @Override
     public void releaseHold(String name) {
-        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.ReleaseHold(name)));
+        new Orders(context).send(basis -> new CoordinatorCalls.ReleaseHold(name, basis));
     }
 
     @Override
     public void setCancelled(boolean cancelled) {
-        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.SetCancelled(cancelled)));
+        new Orders(context).send(basis -> new CoordinatorCalls.SetCancelled(cancelled, basis));
     }
 
     @Override

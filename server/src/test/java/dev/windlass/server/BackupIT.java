@@ -2,10 +2,15 @@ package dev.windlass.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.server.backup.BackupFolder;
+import dev.windlass.server.backup.Partitions;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +34,7 @@ class BackupIT {
     private Path directory;
 
     @Test
-    void fiveNodesWithOneKilledBecomeThree() throws IOException {
+    void fiveNodesWithOneKilledBecomeThree() throws IOException, InterruptedException {
         List<String> original;
         List<String> afterwards;
         try (RunningCluster five = create("five", 5, "--clock", "manual", "--window", "1s")) {
@@ -63,6 +68,7 @@ class BackupIT {
             assertThat(answers(three, 1, "")).isEqualTo(original);
             three.get(1, "/v1/accounts/7?window=0").problem(410, "no longer kept");
             three.get(2, "/v1/windows/1/links").problem(410, "no longer kept");
+            assertThatListsAreNoLongerRestored(three);
             assertThat(three.send(1, "denied", "card:test,1," + 2 * WINDOW_MILLIS)
                             .at("/rejected/0/reason")
                             .asString())
@@ -161,6 +167,18 @@ class BackupIT {
                         .contains("\"window\":2", "\"size\":5", "\"previous_size\":4");
             }
         }
+    }
+
+    private void assertThatListsAreNoLongerRestored(RunningCluster cluster) throws IOException, InterruptedException {
+        BackupFolder files = new BackupFolder(backup());
+        long id = files.verify(new Partitions(1, "Checked", new PrintWriter(Writer.nullWriter())))
+                .id();
+        byte[] list = files.watchlist(0);
+        cluster.ask(
+                        0,
+                        node -> node.send(node.request("/v1/restore/watchlists?backup=" + id)
+                                .POST(BodyPublishers.ofByteArray(list))))
+                .problem(409, "has finished");
     }
 
     private Path backup() {

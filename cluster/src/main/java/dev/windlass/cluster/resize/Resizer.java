@@ -9,6 +9,7 @@ import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
+import dev.windlass.engine.Requester;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -72,6 +73,7 @@ public final class Resizer {
             throw EngineException.unavailable(
                     "A restart must wait for " + before.waitingFor().get());
         }
+        Requester.requireCurrentWaiting();
         try {
             PeerCalls.restart(config, id);
         } catch (IOException e) {
@@ -85,6 +87,7 @@ public final class Resizer {
             while (true) {
                 NodeList before = register.read();
                 NodeList after = change.apply(before);
+                Requester.requireCurrentWaiting();
                 if (after.equals(before) || writer.write(before, after)) {
                     ClusterStatus now = status.get();
                     return new Outlook(after, now, new Readiness(after, now).waitingFor());

@@ -5,10 +5,12 @@ import dev.windlass.engine.Kept;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.engine.read.Reads;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,19 @@ public final class Backups {
         }
         var request = new BackupCalls.BeginRestore(backup, head.window());
         node.fibers().enter(() -> node.router().callCoordinator(request));
+    }
+
+    /** Returns a backup's window, or throws unless its restore is under way at some moment during this call. */
+    public long windowBeingRestored(long backup) {
+        Progress progress =
+                node.fibers().enter(() -> node.router().callCoordinator(new CoordinatorCalls.ReadProgress()));
+        if (!progress.comesFrom(backup)) {
+            throw EngineException.cannotRestore("No restore of this backup has begun");
+        }
+        if (!progress.isRestoring()) {
+            throw EngineException.cannotRestore("The restore of this backup has finished");
+        }
+        return Objects.requireNonNull(progress.origin()).window();
     }
 
     /** Returns the position of the page that a partition needs, or {@link Page#END} once all of them are durable. */

@@ -14,6 +14,7 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Orders;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Router;
@@ -61,6 +62,7 @@ final class Coordinator {
     private final Budget budget;
     private final HistoryPages pages;
     private final Expiring expiring;
+    private final Precedence precedence;
     private final Signal news;
     private final Signal decided;
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
@@ -130,6 +132,7 @@ final class Coordinator {
         this.pages = new HistoryPages(
                 fibers, node.platform().metadata(), node.tuning().limit(Limit.HISTORY_PAGE_COMMITS));
         this.expiring = new Expiring(node.settings(), roster, pages, closing);
+        this.precedence = new Precedence(cell.value().term(), herald::nextSequence);
         this.failures = new FailureWatch(node, roster, herald, cell.value(), () -> diagnose(Diagnosis.ANY_ECHO));
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
@@ -220,6 +223,12 @@ final class Coordinator {
                 },
                 (_, _) -> decisions > partOfDecision[0],
                 otherwise);
+    }
+
+    /** Throws for an order that another has overtaken. It waits for the lease first, so that the change can follow without a wait. */
+    void admit(String subject, Orders.Basis basis) {
+        readControl();
+        precedence.admit(subject, basis);
     }
 
     void setCancelled(boolean wanted) {

@@ -7,6 +7,7 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Orders;
 import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.wire.Rpc;
 import java.util.function.Predicate;
@@ -42,8 +43,9 @@ final class FrontDesk {
         rpc.serve(CoordinatorCalls.Hold.class, desk::hold);
         rpc.serve(
                 CoordinatorCalls.ReleaseHold.class,
-                request -> desk.changeHolds(holds -> holds.without(request.name())));
+                request -> desk.changeHolds(request.name(), request.basis(), holds -> holds.without(request.name())));
         rpc.serve(CoordinatorCalls.SetCancelled.class, request -> {
+            coordinator.get().admit("whether the job runs", request.basis());
             coordinator.get().setCancelled(request.cancelled());
             return new Request.Done();
         });
@@ -130,15 +132,15 @@ final class FrontDesk {
     private Request.Done hold(CoordinatorCalls.Hold request) {
         limit.require("hold", request.time(), coordinator.get());
         Holds.Hold hold = new Holds.Hold(request.name(), settings.windowOf(request.time()), request.ttlMillis());
-        Request.Done done = changeHolds(holds -> holds.with(hold));
+        Request.Done done = changeHolds(request.name(), request.basis(), holds -> holds.with(hold));
         coordinator.get().readControl().holds().requireHas(hold.name());
         return done;
     }
 
-    private Request.Done changeHolds(UnaryOperator<Holds> change) {
-        coordinator
-                .get()
-                .store(control -> control.withHolds(change.apply(control.holds())), "The hold is not stored yet");
+    private Request.Done changeHolds(String name, Orders.Basis basis, UnaryOperator<Holds> change) {
+        Coordinator current = coordinator.get();
+        current.admit("the hold " + name, basis);
+        current.store(control -> control.withHolds(change.apply(control.holds())), "The hold is not stored yet");
         return new Request.Done();
     }
 

@@ -14,6 +14,7 @@ import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.ThreadScheduler;
 import dev.windlass.engine.protocol.CoordinatorCalls.ReleaseHold;
 import dev.windlass.engine.protocol.CoordinatorCalls.UseWallClock;
+import dev.windlass.engine.protocol.Orders;
 import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
 import java.util.HexFormat;
@@ -93,7 +94,8 @@ class RpcTest {
             refused.join();
         });
         holdsTurn.join();
-        Supplier<Request.Done> call = () -> ends[0].rpc.call(1, new ReleaseHold("any"), 30_000, () -> true);
+        Supplier<Request.Done> call =
+                () -> ends[0].rpc.call(1, new ReleaseHold("any", new Orders.Basis(0, 0)), 30_000, () -> true);
 
         CompletableFuture<Request.Done> first = ends[0].fibers.begin(call);
         asked.join();

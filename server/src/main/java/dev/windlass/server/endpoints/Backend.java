@@ -18,6 +18,7 @@ import dev.windlass.engine.backup.Backups;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.lists.Attempts;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.text.Numbers;
 import dev.windlass.server.text.Times;
@@ -42,6 +43,7 @@ public final class Backend {
     private volatile @Nullable Backups backups;
     private volatile @Nullable Resizer resizer;
     private volatile @Nullable Services services;
+    private volatile @Nullable Attempts attempts;
 
     public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
         this.node = node;
@@ -62,6 +64,10 @@ public final class Backend {
 
     public void attach(Services opened) {
         services = opened;
+    }
+
+    public void attach(Attempts opened) {
+        attempts = opened;
     }
 
     public void attach(Resizer started) {
@@ -110,6 +116,10 @@ public final class Backend {
 
     boolean isRestoring() {
         return backups != null && backups().isRestoring();
+    }
+
+    Attempts attempts() {
+        return onceStarted(attempts);
     }
 
     Resizer resizer() {

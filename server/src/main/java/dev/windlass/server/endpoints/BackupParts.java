@@ -94,7 +94,7 @@ record BackupParts(Backend backend) {
         });
         backend.backups().beginRestore(backupId(call), description.head());
         if (!description.watchlists().isEmpty()) {
-            backend.services().watchlists().restore(watchlists);
+            backend.services().watchlists().restore(watchlists, () -> restoredWindow(call));
         }
         if (!denied.equals(DenyList.Entries.NONE)) {
             var _ = backend.services().denyList().add(denied);
@@ -118,10 +118,11 @@ record BackupParts(Backend backend) {
 
     void loadWatchlist(Call call, Reply reply) {
         byte[] body = call.body();
-        // This refuses unless a restore of that backup has begun.
-        var _ = backend.backups().wanted(backupId(call), 0);
         reply.json(Map.of(
-                "name", Problem.onBadInput(() -> backend.services().watchlists().restore(body, call.room()::expect))));
+                "name",
+                Problem.onBadInput(() -> backend.services()
+                        .watchlists()
+                        .restore(body, () -> restoredWindow(call), call.room()::expect))));
     }
 
     void finishRestore(Call call, Reply reply) {
@@ -162,6 +163,10 @@ record BackupParts(Backend backend) {
                     "The backup's %s is %s, and this cluster's is %s. Start a new cluster with --for-backup, or with %s"
                             .formatted(what, theirs, ours, backup.clusterOptions()));
         }
+    }
+
+    private long restoredWindow(Call call) {
+        return backend.backups().windowBeingRestored(backupId(call));
     }
 
     private int partition(Call call) {

@@ -18,6 +18,7 @@ import dev.windlass.server.http.Route.Endpoint;
 import dev.windlass.server.lists.ListFullException;
 import dev.windlass.server.lists.NotOwnerException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Every call of the HTTP interface, with who may make it, what it takes, and the share of the node that it gets. */
 public final class Routes {
@@ -68,7 +69,7 @@ public final class Routes {
         Resizing resizing = new Resizing(backend);
         Watching watching = new Watching(backend);
         BackupParts backup = new BackupParts(backend);
-        return List.of(
+        Stream<Route> routes = Stream.of(
                 get("/", PUBLIC, pages, Pages::console),
                 get("/console/{file}", PUBLIC, pages, Pages::consoleFile),
                 get("/openapi.json", PUBLIC, pages, Pages::openApi),
@@ -151,6 +152,7 @@ public final class Routes {
                 get("/v1/windows/{window}/links", READ, exports, export::links).taking("window", "at"),
                 get("/v1/windows/{window}/merges", READ, exports, export::merges)
                         .taking("window", "at"));
+        return routes.map(new Changes(backend)::guarding).toList();
     }
 
     private static Route get(String pattern, Access access, Lane lane, Endpoint endpoint) {

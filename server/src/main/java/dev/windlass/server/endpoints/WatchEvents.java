@@ -110,6 +110,10 @@ final class WatchEvents {
             }
             if (withInput.isPresent()) {
                 long window = withInput.get();
+                if (watched.hasForgotten(window)) {
+                    events.gap(window, watched.forgottenUntil() - 1);
+                    return watched.forgottenUntil();
+                }
                 send(window, changedIn(window, watched.watchedIn(window), room), events);
                 return window + 1;
             }

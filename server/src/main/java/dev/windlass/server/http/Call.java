@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 
@@ -26,6 +27,7 @@ public final class Call {
     private static final int MAX_SHORT_VALUE_BYTES = 3 << 20;
 
     private final Request request;
+    private final Response response;
     private final String encodedArgument;
     private final Map<String, String> parameters;
     private final CallRoom room;
@@ -33,8 +35,9 @@ public final class Call {
     private final @Nullable Function<Call, CompletableFuture<?>> work;
     private @Nullable CompletableFuture<?> started;
 
-    private Call(Request request, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
-        this.request = request;
+    private Call(Exchange exchange, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
+        this.request = exchange.request();
+        this.response = exchange.response();
         this.encodedArgument = match.argument();
         this.parameters = Query.parse(request.getHttpURI().getQuery());
         this.room = room;
@@ -43,8 +46,8 @@ public final class Call {
     }
 
     /** Throws a {@link Problem} for a request that has anything that its route does not take. */
-    static Call of(Request request, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
-        Call call = new Call(request, match, room, visit);
+    static Call of(Exchange exchange, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
+        Call call = new Call(exchange, match, room, visit);
         call.requireOnlyWhatIsTakenBy(match.route());
         return call;
     }
@@ -110,6 +113,16 @@ public final class Call {
                     .thenCompose(call -> Objects.requireNonNull(work).apply(call));
         }
         return started;
+    }
+
+    /** Tells whether the client has closed its connection. The body must have been read, and the reply not begun. */
+    public boolean hasClientLeft() {
+        return Presence.hasLeft(request, response);
+    }
+
+    /** Tells whether this process stood still while the request may have been waiting for it. */
+    public boolean mayHaveWaitedThroughPause() {
+        return LimitedConnector.pausesOf(request).mayHaveHeld(request.getBeginNanoTime());
     }
 
     /** Returns the memory of this call, in which an endpoint reserves whatever it is about to hold. */

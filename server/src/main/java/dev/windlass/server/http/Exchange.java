@@ -29,6 +29,10 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
 
     /** Answers a request that Jetty itself refused, before any route saw it. */
     static boolean refuseMalformed(Request request, Response response, Callback callback) {
+        if (response.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
+            send(new Problem(response.getStatus(), MeteredConnection.NO_ROOM), response, callback);
+            return true;
+        }
         String detail = "The request is not valid HTTP: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
         // Jetty answers a request line that it cannot make out with a 505, although the mistake is the client's.
         int status = HttpStatus.isClientError(response.getStatus()) ? response.getStatus() : HttpStatus.BAD_REQUEST_400;
@@ -100,7 +104,8 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
 
     private static void addCommonHeaders(Response response) {
         response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store").put("X-Content-Type-Options", "nosniff");
-        if (LimitedConnector.shouldClose(response.getRequest())) {
+        if (LimitedConnector.shouldClose(response.getRequest())
+                || Presence.hasSpoiledConnection(response.getRequest())) {
             response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
         }
     }

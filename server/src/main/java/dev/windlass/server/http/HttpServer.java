@@ -14,7 +14,6 @@ import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.server.DetectorConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
@@ -95,7 +94,7 @@ public final class HttpServer implements AutoCloseable {
                 maxConnections,
                 capacity.memory(),
                 tls.isPresent() ? TLS_CONNECTION_BYTES : CONNECTION_BYTES,
-                new HttpConnectionFactory(http));
+                MeteredConnection.factory(http, capacity.memory()));
         tls.ifPresent(this::useTls);
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
         connector.setIdleTimeout(Bodies.MAX_TIME.toMillis());

@@ -45,6 +45,7 @@ final class LimitedConnector extends ServerConnector {
     private final int connectionBytes;
     private final Reservation reservation;
     private final Set<EndPoint> surplus = ConcurrentHashMap.newKeySet();
+    private final Pauses pauses = new Pauses(System::nanoTime);
 
     LimitedConnector(
             Server server,
@@ -62,6 +63,7 @@ final class LimitedConnector extends ServerConnector {
         // A connection within the limit is never refused, since a burst of batches would otherwise keep out a health
         // check.
         this.reservation = memory.openGauge(Use.CONNECTIONS);
+        addBean(pauses);
         server.addBean(new NetworkConnectionLimit(
                 maxConnections + Math.max(MIN_SURPLUS, maxConnections / SERVED_PER_SURPLUS), server));
     }
@@ -84,6 +86,10 @@ final class LimitedConnector extends ServerConnector {
                 && (request.getHttpURI().toString().length() > MAX_KEPT_LINE_CHARS
                         || request.getHeaders().stream()
                                 .anyMatch(header -> header.getValue().length() > MAX_KEPT_LINE_CHARS));
+    }
+
+    static Pauses pausesOf(Request request) {
+        return ((LimitedConnector) request.getConnectionMetaData().getConnector()).pauses;
     }
 
     /** Returns the thread that watches a request's connection. A task on it must not block. */

@@ -36,7 +36,7 @@ public final class Problem extends RuntimeException {
             case KEY_REUSED -> 422;
             case OVERLOADED -> 429;
             case JOB_FAILED -> 500;
-            case UNAVAILABLE -> 503;
+            case UNAVAILABLE, OVERTAKEN -> 503;
         };
         return new Problem(status, String.valueOf(failure.getMessage()));
     }

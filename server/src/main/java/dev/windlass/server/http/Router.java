@@ -100,7 +100,7 @@ final class Router extends Handler.Abstract.NonBlocking {
                             route.lane().enter(Objects.requireNonNullElse(arrival.idempotencyKey(), ""), threads);
                     CallRoom room = new CallRoom(memory, route.lane(), Optional.of(pass))) {
                 room.holdOnly(0);
-                exchange.newReply(visit).sendAnswer(route.endpoint(), Call.of(exchange.request(), match, room, visit));
+                exchange.newReply(visit).sendAnswer(route.endpoint(), Call.of(exchange, match, room, visit));
             }
             exchange.callback().succeeded();
         });
@@ -134,7 +134,7 @@ final class Router extends Handler.Abstract.NonBlocking {
     private static CompletableFuture<Call> start(
             Exchange exchange, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
         try {
-            Call call = Call.of(exchange.request(), match, room, visit);
+            Call call = Call.of(exchange, match, room, visit);
             Lane.Pass pass = match.route().lane().enterWithoutThread();
             return call.start().handle((_, _) -> {
                 pass.close();

@@ -1,6 +1,7 @@
 package dev.windlass.server.lists;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ final class StoredValue<T> {
             byte[] bytes = format.encode(after);
             ListFullException.requireAtMost(
                     Metadata.MAX_VALUE_BYTES, bytes.length, "The " + format.description(), "bytes");
+            Requester.requireCurrentWaiting();
             if (await(metadata.compareAndSet(key, before.version(), bytes))) {
                 return after;
             }

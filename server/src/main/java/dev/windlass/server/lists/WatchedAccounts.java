@@ -7,6 +7,7 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -17,12 +18,14 @@ import java.util.stream.IntStream;
  *
  * @param stays a row for each time that an account was added, in that order: the account, its first window, and the first
  *     window in which it was no longer watched
+ * @param forgottenFrom the first window of any stay that has been dropped to make room
+ * @param forgottenUntil the window after the last of those
  */
-public record WatchedAccounts(Rows stays) {
+public record WatchedAccounts(Rows stays, long forgottenFrom, long forgottenUntil) {
     public static final int MAX_ACCOUNTS = 10_000;
 
     /** How many removed accounts a list remembers, so that their earlier changes can still be read. */
-    static final int MAX_REMOVED = 1_000;
+    static final int MAX_REMOVED = MAX_ACCOUNTS;
 
     static final StoredFormat<WatchedAccounts> FORMAT =
             new StoredFormat<>("watchlist", WatchedAccounts.class, "WatchedAccounts");
@@ -37,6 +40,10 @@ public record WatchedAccounts(Rows stays) {
     static final int BYTES_PER_STAY = WIDTH * Long.BYTES + Integer.BYTES;
 
     static final WatchedAccounts NONE = new WatchedAccounts(new Rows(WIDTH));
+
+    private WatchedAccounts(Rows stays) {
+        this(stays, 0, 0);
+    }
 
     static WatchedAccounts of(WatchlistIndex.Inline list) {
         Rows stays = new Rows(WIDTH, list.accounts().size());
@@ -72,8 +79,12 @@ public record WatchedAccounts(Rows stays) {
     public long firstWatchedFrom(long window) {
         return rows(row -> stays.get(row, UNTIL) > window)
                 .mapToLong(row -> Math.max(window, stays.get(row, FROM)))
-                .min()
-                .orElse(Long.MAX_VALUE);
+                .reduce(window < forgottenUntil ? Math.max(window, forgottenFrom) : Long.MAX_VALUE, Math::min);
+    }
+
+    /** Tells whether {@link #watchedIn} may lack some of a window's accounts. */
+    public boolean hasForgotten(long window) {
+        return forgottenFrom <= window && window < forgottenUntil;
     }
 
     /** An account that is on the list already keeps its first window. Returns this very object if all are. */
@@ -94,7 +105,7 @@ public record WatchedAccounts(Rows stays) {
                         .max()
                         .orElse(fromWindow));
         added.forEach(account -> addStay(more, account, from));
-        return new WatchedAccounts(more);
+        return new WatchedAccounts(more, forgottenFrom, forgottenUntil);
     }
 
     /** Returns this very object if none of the accounts is on the list. */
@@ -107,35 +118,45 @@ public record WatchedAccounts(Rows stays) {
         Rows ended = new Rows(WIDTH, stays.size());
         ended.addRange(stays, 0, stays.size());
         IntStream.of(removed).forEach(row -> ended.set(row, UNTIL, untilWindow));
-        return new WatchedAccounts(ended).withFewRemoved();
+        return new WatchedAccounts(ended, forgottenFrom, forgottenUntil).withFewRemoved();
     }
 
     /**
-     * Returns the accounts that are on the list now, each read again from its spelling.
+     * Returns the accounts that are on the list now, each read again from its spelling, for a cluster that goes on from an earlier
+     * window. All of them are watched from {@code nextWindow} on, if not before.
      *
      * @throws IllegalArgumentException if they could not have been stored here
      */
-    WatchedAccounts checkedWithoutRemoved() {
+    WatchedAccounts restoredAt(long nextWindow) {
         if (stays.width() != WIDTH || size() > MAX_ACCOUNTS) {
             throw new IllegalArgumentException("The watchlist is damaged");
         }
         Rows checked = new Rows(WIDTH, size());
         rows(this::isWatched)
-                .forEach(row -> addStay(checked, AccountId.parse(accountOf(row).toString()), stays.get(row, FROM)));
+                .forEach(row -> addStay(
+                        checked,
+                        AccountId.parse(accountOf(row).toString()),
+                        Math.min(nextWindow, stays.get(row, FROM))));
         return new WatchedAccounts(checked);
     }
 
     /** Forgets the stays that cover no window, and all but the latest removals. */
     private WatchedAccounts withFewRemoved() {
-        Set<Integer> remembered = rows(row -> !isWatched(row) && stays.get(row, FROM) < stays.get(row, UNTIL))
+        List<Integer> removed = rows(row -> !isWatched(row) && stays.get(row, FROM) < stays.get(row, UNTIL))
                 .boxed()
                 .sorted(Comparator.<Integer>comparingLong(row -> stays.get(row, UNTIL))
                         .reversed())
-                .limit(MAX_REMOVED)
-                .collect(Collectors.toSet());
+                .toList();
+        Set<Integer> remembered = removed.stream().limit(MAX_REMOVED).collect(Collectors.toSet());
+        long from = forgottenFrom;
+        long until = forgottenUntil;
+        for (int row : removed.subList(remembered.size(), removed.size())) {
+            from = until == 0 ? stays.get(row, FROM) : Math.min(from, stays.get(row, FROM));
+            until = Math.max(until, stays.get(row, UNTIL));
+        }
         Rows kept = new Rows(WIDTH, size() + remembered.size());
         rows(row -> isWatched(row) || remembered.contains(row)).forEach(row -> kept.addCopy(stays, row));
-        return new WatchedAccounts(kept);
+        return new WatchedAccounts(kept, from, until);
     }
 
     private static void addStay(Rows stays, AccountId account, long fromWindow) {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -178,22 +179,33 @@ public final class Watchlists {
         return SAVED.encode(read(name, room).orElse(new Watchlist(name, null, WatchedAccounts.NONE)));
     }
 
-    /** Stores a {@linkplain #save saved} list in place of any with its name. Throws {@link IllegalArgumentException} if it is none. */
-    public String restore(byte[] saved, LongConsumer room) {
+    /**
+     * Stores a {@linkplain #save saved} list in place of any with its name. Throws {@link IllegalArgumentException} if it is none.
+     *
+     * @param restoredWindow returns the backup's window, or throws unless its restore is under way
+     */
+    public String restore(byte[] saved, LongSupplier restoredWindow, LongConsumer room) {
         long savedBytes = 2L * COPIES_TO_READ * saved.length
                 + (long) WatchedAccounts.MAX_ACCOUNTS * WatchedAccounts.BYTES_PER_STAY;
         room.accept(savedBytes);
-        Watchlist list = decode(saved);
-        var _ = change(list.name(), _ -> Optional.of(list), bytes -> room.accept(bytes + savedBytes));
+        Watchlist list = decode(saved, restoredWindow.getAsLong() + 1);
+        UnaryOperator<Optional<Watchlist>> edit = _ -> {
+            var _ = restoredWindow.getAsLong();
+            return Optional.of(list);
+        };
+        var _ = change(list.name(), edit, bytes -> room.accept(bytes + savedBytes));
         return list.name();
     }
 
     /** Stores the lists that a backup's description holds, in place of any with the same names. */
-    public void restore(WatchlistIndex saved) {
+    public void restore(WatchlistIndex saved, LongSupplier restoredWindow) {
         var _ = index.update(stored -> {
+            long nextWindow = restoredWindow.getAsLong() + 1;
             WatchlistIndex all = stored;
             for (Entry entry : saved.entries()) {
-                all = all.with(entry);
+                Inline list = (Inline) entry.place();
+                all = all.with(new Entry(
+                        WatchedAccounts.of(list).restoredAt(nextWindow).inline(list.name()), entry.owner()));
             }
             return all;
         });
@@ -207,13 +219,13 @@ public final class Watchlists {
         }
     }
 
-    private static Watchlist decode(byte[] saved) {
+    private static Watchlist decode(byte[] saved, long nextWindow) {
         try {
             Watchlist list = SAVED.decode(saved);
             return new Watchlist(
                     checkName(list.name()),
                     list.owner() == null ? null : User.checkName(list.owner()),
-                    list.accounts().checkedWithoutRemoved());
+                    list.accounts().restoredAt(nextWindow));
         } catch (RuntimeException e) {
             throw new IllegalArgumentException("This is no watchlist from a backup: " + e.getMessage(), e);
         }
@@ -292,10 +304,11 @@ public final class Watchlists {
                         .mapToLong(watched -> WatchedAccounts.BYTES_PER_STAY
                                 + watched.account().getBytes(UTF_8).length)
                         .sum();
-            // Numbers are packed in a ledger.
+            // Numbers are packed in a ledger, where a removed account still takes a byte or more.
             case InLedger inLedger ->
                 inLedger.bytes()
-                        + (long) (inLedger.size() + WatchedAccounts.MAX_REMOVED) * WatchedAccounts.BYTES_PER_STAY;
+                        + (long) (inLedger.size() + Math.min(inLedger.bytes(), WatchedAccounts.MAX_REMOVED))
+                                * WatchedAccounts.BYTES_PER_STAY;
         };
     }
 

@@ -19,6 +19,7 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Changes;
 import dev.windlass.server.endpoints.DiskOutage;
 import dev.windlass.server.endpoints.Routes;
 import dev.windlass.server.endpoints.Services;
@@ -26,6 +27,7 @@ import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.lists.Attempts;
 import dev.windlass.server.security.AuditOptions;
 import dev.windlass.server.security.NodeSecurity;
 import dev.windlass.server.text.Sizes;
@@ -187,6 +189,7 @@ public final class NodeCommand implements Callable<Integer> {
         EngineSettings engineSettings =
                 agree(config, settings, platform.metadata()).forEngine();
         backend.attach(engineSettings);
+        backend.attach(new Attempts(platform.metadata()));
         if (security.isPresent()) {
             security.get().start(platform.metadata(), data.resolve("audit"), audit, backend.metrics());
         }
@@ -237,7 +240,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     private void serveHttp(NodeConfig config, Backend backend, Capacity capacity, Optional<NodeSecurity> security) {
         List<Route> routes = new ArrayList<>(Routes.of(backend));
-        security.ifPresent(secured -> routes.addAll(secured.routes()));
+        security.ifPresent(secured ->
+                secured.routes().stream().map(new Changes(backend)::guarding).forEach(routes::add));
         DiskOutage outage = new DiskOutage(config);
         routes.replaceAll(outage::explaining);
         Guard guard = outage.explaining(security.isPresent() ? security.get() : Guard.OPEN);

@@ -1,5 +1,6 @@
 package dev.windlass.server.security;
 
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.Problem;
 import java.io.IOException;
@@ -28,6 +29,7 @@ record TokenRegister(Metadata metadata) {
             if (after.equals(before)) {
                 return;
             }
+            Requester.requireCurrentWaiting();
             int version = stored.map(Metadata.Versioned::version).orElse(Metadata.ABSENT);
             if (await(metadata.compareAndSet(KEY, version, after.toJson()).exceptionally(_ -> false))) {
                 return;

@@ -46,6 +46,38 @@ class ListsTest extends ServedInMemory {
     }
 
     @Test
+    void removedAccountsKeepTheirEarlierEventsUntilAGapTakesTheirPlace() {
+        List<String> others =
+                IntStream.range(0, 1_000).mapToObj(id -> "other-" + id).toList();
+        watchlist.add(others);
+        watchlist.add(List.of("bob"));
+        publish(0, "bob,cy,0\n");
+        watchlist.remove(others);
+        watchlist.remove(List.of("bob"));
+        assertThat(dataOfWindow0()).contains("\"account\":\"bob\"");
+
+        List<String> more =
+                IntStream.range(0, 10_000).mapToObj(id -> "more-" + id).toList();
+        watchlist.add(more);
+        publish(1, "1,2,60000\n");
+        watchlist.remove(more);
+
+        assertThat(dataOfWindow0()).isEqualTo("data: {\"from\":0,\"to\":0}");
+    }
+
+    /** The line is empty if the stream passes over that window. */
+    private String dataOfWindow0() {
+        try (Stream<String> lines = node.send(
+                        node.request("/v1/watchlists/case-1/events?window=0"), BodyHandlers.ofLines())
+                .body()) {
+            return lines.dropWhile(line -> !line.equals("id: 0"))
+                    .skip(1)
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    @Test
     void theBusiestAccountsAreThoseOfOneKeptWindow() {
         publish(0, "1,card:9,0\n2,card:9,0\ncard:9,1,0\n3,3,0\n");
         publish(1, "5,6,60000\n");

@@ -10,6 +10,7 @@ import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.lists.Attempts;
 import dev.windlass.server.lists.DeniedCounts;
 import dev.windlass.server.lists.DenyList;
 import dev.windlass.server.lists.Watchlists;
@@ -81,6 +82,7 @@ abstract class ServedInMemory {
                 new DeniedCounts(metadata, denyList, () -> 1),
                 new Watchlists(metadata, new MemoryLedgers()),
                 new MemoryScratch()));
+        backend.attach(new Attempts(metadata));
         engine = new MemoryEngine(SETTINGS, JobPlan.of(job, Map.of()));
         server = HttpServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

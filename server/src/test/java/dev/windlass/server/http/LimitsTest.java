@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +60,48 @@ class LimitsTest {
                         .contains("HTTP/1.1 200 OK");
             }
             RunningCluster.await("the place to be free", () -> node.get("/").status() == 200);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1500,1,false", "1,14000,false", "1500,1,true"})
+    void largeHeadersAreCountedAndACrowdOfThemKeepsOutNoUsualRequest(int headers, int length, boolean ended)
+            throws IOException {
+        Route route = new Route(
+                "GET", "/", Access.PUBLIC, new Lane("calls", 8, Use.CONTROL), (_, reply) -> reply.json(Map.of()));
+        MemoryAccount memory = new MemoryAccount(16 << 20, 1);
+        String large = GET.strip() + ("\r\nx: " + "1".repeat(length)).repeat(headers) + (ended ? "\r\n\r\n" : "");
+        List<Socket> crowd = new ArrayList<>();
+        try (HttpServer server = HttpServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                List.of(),
+                List.of(route),
+                Optional.empty(),
+                Guard.OPEN,
+                new Capacity(memory, Integer.MAX_VALUE),
+                (_, _, _) -> {})) {
+            Caller node = new Caller(server.port());
+            while (crowd.size() < 60) {
+                crowd.add(node.open(large));
+            }
+
+            RunningCluster.await("a refusal", () -> refuses(node, large));
+            assertThat(node.get("/").status()).isEqualTo(200);
+
+            for (Socket socket : crowd) {
+                socket.close();
+            }
+            RunningCluster.await("room again", () -> !refuses(node, large));
+            RunningCluster.await("the memory to be free", () -> memory.reservedBytes(Use.CONNECTIONS) < 16 << 10);
+        }
+    }
+
+    private static boolean refuses(Caller node, String head) {
+        try (Socket socket = node.open(head.strip() + "\r\n\r\n")) {
+            String status = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+            return "HTTP/1.1 503 Service Unavailable".equals(status);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

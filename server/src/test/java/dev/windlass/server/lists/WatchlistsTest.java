@@ -131,7 +131,7 @@ class WatchlistsTest {
         longIds("a", 6_800).forEach(id -> accounts.add(new Watched(id.toString(), 1)));
         WatchlistIndex full = new WatchlistIndex(List.of(new Inline("full", accounts)), List.of(), List.of(), 0);
         assertThat(WatchlistIndex.FORMAT.encode(full).length).isBetween(880_000, Metadata.MAX_VALUE_BYTES);
-        watchlists.restore(full);
+        watchlists.restore(full, () -> 7);
 
         for (int list = 2; list < WatchlistIndex.MAX_LISTS; list++) {
             watchlists.add(new User("u".repeat(64), false), "n".repeat(60) + list, ids(list), 1, ROOM);
@@ -149,11 +149,22 @@ class WatchlistsTest {
         watchlists.delete(ANN, "anns");
 
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> elsewhere.restore(Arrays.copyOf(saved, saved.length - 1), ROOM));
-        assertThatIllegalArgumentException().isThrownBy(() -> elsewhere.restore(new byte[0], ROOM));
-        assertThat(elsewhere.restore(saved, ROOM)).isEqualTo("anns");
+                .isThrownBy(() -> elsewhere.restore(Arrays.copyOf(saved, saved.length - 1), () -> 7, ROOM));
+        assertThatIllegalArgumentException().isThrownBy(() -> elsewhere.restore(new byte[0], () -> 7, ROOM));
+        assertThat(elsewhere.restore(saved, () -> 7, ROOM)).isEqualTo("anns");
         assertThat(watchlists.read("anns", ROOM).orElseThrow().owner()).isEqualTo("ann");
         assertThat(List.of(watchedIn("anns", 4), watchedIn("anns", 5))).containsExactly(List.of(), List.of("1"));
+    }
+
+    @Test
+    void aRestoredAccountIsWatchedFromTheWindowAfterTheBackupsAtTheLatest() {
+        watchlists.add(ANN, "anns", ids(1), 100, ROOM);
+        watchlists.restore(watchlists.save("anns", ROOM), () -> 4, ROOM);
+        Inline inline = new Inline("inline", List.of(new Watched("1", 100)));
+        watchlists.restore(new WatchlistIndex(List.of(inline), List.of(), List.of(), 0), () -> 4);
+
+        assertThat(List.of(watchedIn("anns", 4), watchedIn("inline", 4))).allMatch(List::isEmpty);
+        assertThat(List.of(watchedIn("anns", 5), watchedIn("inline", 5))).containsOnly(List.of("1"));
     }
 
     private List<String> watchedIn(String name, long window) {

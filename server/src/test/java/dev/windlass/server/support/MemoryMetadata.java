@@ -6,11 +6,17 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** One node's way to metadata in this JVM, which a test can cut. */
 public final class MemoryMetadata implements Metadata {
     public volatile boolean cutOff;
+
+    /** Each runs once, before the next such call. */
+    public final AtomicReference<Runnable> beforeReading = new AtomicReference<>(() -> {});
+
+    public final AtomicReference<Runnable> beforeWriting = new AtomicReference<>(() -> {});
 
     private final Map<String, Versioned> values;
 
@@ -28,11 +34,13 @@ public final class MemoryMetadata implements Metadata {
 
     @Override
     public CompletableFuture<Optional<Versioned>> read(String key) {
+        beforeReading.getAndSet(() -> {}).run();
         return answer(() -> Optional.ofNullable(values.get(key)));
     }
 
     @Override
     public CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value) {
+        beforeWriting.getAndSet(() -> {}).run();
         return answer(() -> {
             boolean matches = (values.containsKey(key) ? values.get(key).version() : ABSENT) == expectedVersion;
             if (matches) {

@@ -1,0 +1,43 @@
+package dev.windlass.engine.protocol;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Requester;
+import dev.windlass.engine.wire.Request;
+import java.util.function.Function;
+
+/** Passes a client's change on to the coordinator, in the three steps that {@link Requester} describes. */
+public record Orders(NodeContext node) {
+    /** A try fails if the coordinator is new, or has just changed the same thing. */
+    private static final int MAX_TRIES = 10;
+
+    /** Names the last directive that a node had heard while its client was still waiting. Zeros stand for no condition. */
+    public record Basis(long term, long sequence) {}
+
+    /** This is for threads that are not fibers. */
+    public <Q extends Record & Request<Request.Done>> void send(Function<Basis, Q> order) {
+        for (int tries = 1; ; tries++) {
+            Basis basis = node.fibers().enter(this::latest);
+            Requester.requireCurrentWaiting();
+            try {
+                node.fibers().enter(() -> call(order.apply(basis), basis));
+                return;
+            } catch (EngineException e) {
+                if (e.reason() != EngineException.Reason.OVERTAKEN || tries == MAX_TRIES) {
+                    throw e;
+                }
+            }
+            node.fibers().enter(() -> node.view().changed().await(() -> !latest().equals(basis), Router.RESEND_MILLIS));
+        }
+    }
+
+    private <Q extends Record & Request<Request.Done>> Request.Done call(Q order, Basis basis) {
+        if (basis.term() == 0) {
+            throw EngineException.unavailable("This node is not in contact with a coordinator");
+        }
+        return node.router().callCoordinator(order);
+    }
+
+    private Basis latest() {
+        return new Basis(node.view().term(), node.view().sequence());
+    }
+}

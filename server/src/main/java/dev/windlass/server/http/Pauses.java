@@ -1,0 +1,51 @@
+package dev.windlass.server.http;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.eclipse.jetty.util.component.AbstractLifeCycle;
+
+/** Notices that this process has stood still, for long enough that its clients may have turned elsewhere. */
+final class Pauses extends AbstractLifeCycle {
+    /** Half of the time after which the documented client gives up. */
+    static final Duration LEAST = Duration.ofSeconds(2);
+
+    /** Requests that came during a pause are read within this time of its end, and look new. */
+    static final Duration CATCH_UP = Duration.ofSeconds(1);
+
+    private static final Duration TICK = Duration.ofMillis(250);
+
+    private final LongSupplier nanoTime;
+    private long awakeAt;
+    private long suspectUntil;
+
+    Pauses(LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
+        this.awakeAt = nanoTime.getAsLong();
+        this.suspectUntil = awakeAt;
+    }
+
+    @Override
+    protected void doStart() {
+        Thread.ofPlatform().name("pauses").daemon().start(() -> {
+            while (isRunning()) {
+                noteAwake();
+                LockSupport.parkNanos(TICK.toNanos());
+            }
+        });
+    }
+
+    /** Tells whether a request, whose first byte was read at the given time, may have waited through a pause. */
+    synchronized boolean mayHaveHeld(long readAtNanos) {
+        noteAwake();
+        return readAtNanos - suspectUntil < 0;
+    }
+
+    synchronized void noteAwake() {
+        long now = nanoTime.getAsLong();
+        if (now - awakeAt >= LEAST.toNanos()) {
+            suspectUntil = now + CATCH_UP.toNanos();
+        }
+        awakeAt = now;
+    }
+}
