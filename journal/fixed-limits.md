@@ -1,0 +1,44 @@
+# Fixed limits, and what grows
+
+After [the limit on text](text-limit.md), I went through the constants and the collections of `api`, `components` and `engine`. That was by reading, except where
+a test is named. The ledgers' store and the voters are not in this list.
+
+## Running out of row numbers
+
+The review of the design named 2^28 accounts in a partition, past which links were acknowledged and nothing was published. The same 28 bits also
+address the groups of merges, and the entries of the index of sizes. That has an entry for each new account that stays alone and for each ring that grows in a pass, so it can be
+full at half as many accounts. Widening them means a new layout of every account's row, so I made a budget instead. A job declares a `RowLimit`, each owner reports
+its fullest table or archive, and the coordinator warns at 75% of the budget and refuses writes at 90% of the limit. It is listed only from half on, so that the
+status of other clusters stays as it was. `BudgetTest.aPartitionThatNearsItsLimitOfRowsHasWritesRefusedAndAllThatWasAcceptedIsPublished` has a limit of 4,000.
+
+The forecast assumes a row for each 12 bytes of input, and twice a partition's even share. A job that makes far more rows of little input can still jump the last tenth. A cluster
+that is already at 2^28 does not recover. The only way on from either is a new cluster with more partitions.
+
+## Limits
+
+| Limit | Past it |
+|---|---|
+| 2 GiB of key text in a table | Gone. |
+| 2^28 accounts, groups or entries of sizes; 891 million rows of a table; 2^31 of an archive; 2^32 kept old values | The budget of rows. |
+| 2^34 accounts in a component | Unguarded: the window fails for good. It takes 17 billion accounts, and 64 full partitions. |
+| 2 GiB in one batch of rows or one journal record, which holds a partition's changes in a pass | A pass takes at most 256 MiB of input. Without passes the window fails, and with heaps of up to 8 GiB the guard nearly always comes first. |
+| 900,000 bytes of a journal's manifest, at about 25 for each ledger | Unguarded. It takes about 36,000 ledgers: 560 GB in one journal, or as many changes of a partition's owner with a write between, since a state that only grows is never compacted. |
+| 32 MiB of an image's index, or 500 GB of spilled pages | The image is ignored, and the state is made again from the journal. |
+| 1,024 passes over a window | Ingest pushes back, and the last passes grow. |
+| 256 KiB of a message or of a stored text | The window fails with the cause, until the job is changed. |
+| 65,536 partitions | Fixed when the cluster is made. |
+
+## What grows
+
+| With | What | Where, and what bounds it |
+|---|---|---|
+| kept windows | marks, extents, a replay's records | [Spilled, joined or thinned](kept-windows-heap.md). |
+| kept windows | the list of blocks of marks | About 70 bytes of heap for 256 windows, for each table twice and each archive. Uncounted. |
+| kept windows | pages of the windows' history | The voters' heap, about 100 bytes for a window with input. Uncounted. The coordinator caches 512 pages. |
+| spilled pages | a checksum in an object | About 30 bytes of heap for 64 KiB, so 0.5 MB for a gigabyte on the disk. Uncounted. |
+| pages in memory | a segment and an address | About 60 bytes of heap for 64 KiB. Uncounted, and below 1% of the heap. |
+| passes | an archive's list of blocks | Pages, 16 bytes each, in the budget. |
+| changed rows | lists for merges and backups | [A bit each](merges-heap.md). |
+| a window's input | loops, their changes and cuts | [The guard](propagation-runs-out-of-heap.md). |
+| a path | its hooks | [The call's reservation](crowd-of-paths.md). |
+| a table's keys | the copy for `TableView.bytes()` | The heap, uncounted, and only for a job that calls it. |
