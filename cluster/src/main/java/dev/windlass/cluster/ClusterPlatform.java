@@ -7,6 +7,7 @@ import dev.windlass.cluster.disk.LocalDisk;
 import dev.windlass.cluster.ledgers.BookKeeperLedgers;
 import dev.windlass.cluster.ledgers.DiskSpace;
 import dev.windlass.cluster.ledgers.NodeRegister;
+import dev.windlass.cluster.metadata.LineageKeeper;
 import dev.windlass.cluster.metadata.Voter;
 import dev.windlass.cluster.metadata.ZooKeeperMetadata;
 import dev.windlass.cluster.metadata.ZooKeeperTls;
@@ -68,6 +69,7 @@ public final class ClusterPlatform implements AutoCloseable {
             check.against(metadata);
             known.awaitListed();
             BookKeeperLedgers ledgers = own(BookKeeperLedgers.start(config));
+            own(LineageKeeper.start(config, metadata));
             UUID cluster = config.identity().get().orElseThrow();
             ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
             LocalDisk disk = new LocalDisk(
@@ -97,13 +99,21 @@ public final class ClusterPlatform implements AutoCloseable {
 
     /**
      * Blocks until the voters have a quorum, this node is in the list and its bookie is up. It logs what it waits for.
+     * It never returns on a node that must {@linkplain KnownNodes#departure depart} first.
      *
      * @param pageBytes what the node may spend on pages of state
      * @throws IOException with a message for the operator, such as that the data directory belongs to another node
      */
     public static ClusterPlatform start(NodeConfig config, long pageBytes, MemoryAccount memory, EntryCheck check)
             throws IOException, InterruptedException {
-        return new ClusterPlatform(config, pageBytes, memory, check);
+        try {
+            return new ClusterPlatform(config, pageBytes, memory, check);
+        } catch (OutOfStepException e) {
+            config.known().depart(e.departure());
+            // The departure ends the process, with a status that a failure of this call would race with.
+            Thread.sleep(Long.MAX_VALUE);
+            throw e;
+        }
     }
 
     public Platform platform() {

@@ -25,6 +25,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +41,7 @@ class ForeignDirectoryTest {
 
     private final int firstPort = FreePorts.forNodes(5);
     private final List<Node> running = new ArrayList<>();
+    private final Map<String, Integer> lineageChanges = new HashMap<>();
 
     @TempDir
     private Path root;
@@ -164,6 +166,47 @@ class ForeignDirectoryTest {
         DurableFiles.deleteTree(metadata);
         Files.move(aside, metadata);
         assertHolds(start(LATER, 0, 1), LATER);
+    }
+
+    @Test
+    void aVoterOnTheDirectoryOfACopyThatHasRunOnStops() throws Exception {
+        runOnce("original");
+        FileUtils.copyDirectory(
+                root.resolve("original").toFile(), root.resolve("copy").toFile());
+        runOnce("copy");
+        runOnce("copy");
+        runOnce("original");
+        Map<Path, Integer> before = fingerprints(directory("copy", 2).resolve("metadata"));
+
+        List<Node> nodes = start("original", "original", "copy");
+
+        assertThat(nodes.get(2).departure().exitStatus()).isEqualTo(Departure.STAY_DOWN);
+        assertThat(nodes.get(2).departure().reason()).contains("parted from that of nodes [0, 1]");
+        assertThat(fingerprints(directory("copy", 2).resolve("metadata"))).isEqualTo(before);
+        assertHolds(start("empty", 2, 3), "original");
+    }
+
+    /** Starts three nodes, and stops them once they have stored the cluster's name and added to its lineage. */
+    private void runOnce(String cluster) throws Exception {
+        List<Node> nodes = start(cluster, cluster, cluster);
+        for (Node node : nodes) {
+            node.platform();
+        }
+        Platform platform = nodes.getFirst().platform();
+        Metadata metadata = platform.metadata();
+        patiently(() -> platform.ledgers().create("owner").get());
+        patiently(() -> metadata.compareAndSet(
+                        "name", metadata.version("name").get(), cluster.getBytes(StandardCharsets.UTF_8))
+                .get());
+        // Each voter adds a link and a beat.
+        lineageChanges.putIfAbsent(cluster, lineageChanges.getOrDefault("original", 0));
+        int wanted = lineageChanges.getOrDefault(cluster, 0) + 5;
+        int changes;
+        while ((changes = patiently(() -> metadata.version("lineage").get())) < wanted) {
+            Thread.sleep(20);
+        }
+        stop();
+        lineageChanges.put(cluster, changes);
     }
 
     @AfterEach

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.cluster.OutOfStepException;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.platform.Ledgers.Copies;
@@ -40,7 +41,7 @@ final class BookieSupervisor implements AutoCloseable {
     /** How many times in a row the store has failed for a reason other than a full disk. */
     private int failures;
 
-    private record Run(LocalBookie bookie, Repairer repairer) {}
+    private record Run(LocalBookie bookie, Repairer repairer, StoreGeneration generation) {}
 
     BookieSupervisor(Peers peers, Catalog catalog, LedgerClient client, StoreDirectory directory, DiskSpace space) {
         this.peers = peers;
@@ -53,9 +54,11 @@ final class BookieSupervisor implements AutoCloseable {
     /** Starts the bookie, or leaves that for later if there is hope: room may be freed, or other nodes have copies. */
     void start() throws IOException, InterruptedException {
         requireFreePort();
-        Set<Long> held = Futures.awaitZooKeeper(this::heldLedgers);
+        Catalog.Holdings held = Futures.awaitZooKeeper(this::holdings);
         try {
             startRun(held);
+        } catch (OutOfStepException e) {
+            throw e;
         } catch (IOException | RuntimeException e) {
             if (!space.isFull() && !canSealWithoutThisNode()) {
                 String remedy = peers.copies() == 1 ? SoleCopies.REMEDY : REFILL_BY_HAND;
@@ -78,7 +81,11 @@ final class BookieSupervisor implements AutoCloseable {
             return Copies.DISK_FULL;
         }
         Run current = run;
-        return current != null && current.repairer().isComplete() ? Copies.COMPLETE : Copies.REPAIRING;
+        return current != null
+                        && current.repairer().isComplete()
+                        && !current.generation().isBehind()
+                ? Copies.COMPLETE
+                : Copies.REPAIRING;
     }
 
     @Override
@@ -112,46 +119,54 @@ final class BookieSupervisor implements AutoCloseable {
         return run == null && failures > FAILURES_BEFORE_SETTING_ASIDE ? HOPELESS_INTERVAL : CHECK_INTERVAL;
     }
 
-    private void check(Run current) {
+    private void check(Run current) throws InterruptedException {
         try {
             current.bookie().requireHealthy();
-            if (current.repairer().isComplete()) {
-                directory.discardDamagedStore();
-            }
         } catch (IOException e) {
             noteFailure(e);
             stopRun();
+            return;
+        }
+        if (current.repairer().isComplete()) {
+            try {
+                current.generation().noteRefilled();
+                directory.discardDamagedStore();
+            } catch (IOException e) {
+                waiting.warn(
+                        "The ledger store is whole, but what its repair has left cannot be cleared away yet: " + e);
+            }
         }
     }
 
     private void restart() throws InterruptedException {
-        Set<Long> held;
+        Catalog.Holdings held;
         try {
-            held = Futures.await(heldLedgers());
+            held = Futures.await(holdings());
         } catch (IOException e) {
             waiting.warn("The bookie cannot start again until ZooKeeper answers: " + e.getMessage());
             return;
         }
         if (failures >= FAILURES_BEFORE_SETTING_ASIDE && canSealWithoutThisNode()) {
-            trySettingStoreAside(held);
+            trySettingStoreAside(held.ledgers());
         }
         try {
             startRun(held);
+        } catch (OutOfStepException e) {
+            peers.config().known().depart(e.departure());
         } catch (IOException | RuntimeException e) {
             noteFailure(e);
         }
     }
 
     /**
-     * The other nodes must first fix the end of every ledger. If two bookies emptied their stores while a ledger was
-     * open, they would outvote the third and cut it short. They must also show that they hold the ledgers, since whatever
+     * The other nodes must first fix the end of every ledger.
+     * They must also show that they hold the ledgers, since whatever
      * keeps this store from opening may pass, and may have struck theirs too.
      */
     private void trySettingStoreAside(Set<Long> held) throws InterruptedException {
         try {
             for (long ledgerId : held) {
-                Futures.awaitUnlessDeleted(client.seal(ledgerId));
-                Futures.awaitUnlessDeleted(client.probeCopiesOf(peers.self(), ledgerId));
+                requireHeldElsewhere(ledgerId);
             }
             directory.setStoreAside();
         } catch (IOException e) {
@@ -164,16 +179,29 @@ final class BookieSupervisor implements AutoCloseable {
                 directory.damaged());
     }
 
-    private void startRun(Set<Long> held) throws IOException, InterruptedException {
-        Repairer repairer = new Repairer(peers, catalog, client, held, () -> catchingUp);
-        LocalBookie bookie = new LocalBookie(peers.config(), directory, catalog, space, fault -> {
-            client.noteLocalFault(fault);
-            repairer.suspect(fault.ledgerId());
-        });
+    private void requireHeldElsewhere(long ledgerId) throws IOException, InterruptedException {
+        try {
+            client.settleFor(peers.self(), ledgerId);
+            Futures.awaitTransfer(client.probeCopiesOf(peers.self(), ledgerId));
+        } catch (IOException e) {
+            if (!Futures.isDeletedLedger(e)) {
+                throw e;
+            }
+        }
+    }
+
+    private void startRun(Catalog.Holdings held) throws IOException, InterruptedException {
+        StoreGeneration generation = new StoreGeneration(peers.config(), directory, catalog, held);
+        Repairer repairer = new Repairer(peers, catalog, client, held.ledgers(), () -> catchingUp);
+        LocalBookie bookie =
+                new LocalBookie(peers.config(), directory, generation, held.ledgers(), catalog, space, fault -> {
+                    client.noteLocalFault(fault);
+                    repairer.suspect(fault.ledgerId());
+                });
         try {
             directory.loadNativeLibrary();
-            repairer.start(bookie.start(held));
-            run = new Run(bookie, repairer);
+            repairer.start(bookie.start());
+            run = new Run(bookie, repairer, generation);
             failures = 0;
         } catch (IOException | InterruptedException | RuntimeException e) {
             bookie.close();
@@ -204,8 +232,8 @@ final class BookieSupervisor implements AutoCloseable {
     }
 
     /** Read before the bookie starts, so that ledgers which it first meets in this run need no check. */
-    private CompletableFuture<Set<Long>> heldLedgers() {
-        return catalog.currentIndex(peers.self()).thenApply(Catalog.Index::ledgers);
+    private CompletableFuture<Catalog.Holdings> holdings() {
+        return catalog.holdingsOf(peers.self());
     }
 
     /** A taken port is the user's to fix, and must not be mistaken for a damaged store. */

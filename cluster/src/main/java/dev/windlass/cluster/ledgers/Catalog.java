@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * /ledgers                      the format and the cluster's identity; see {@link IdentityRecord}
  * /ledgers/records/ID           see {@link LedgerRecords}
  * /ledgers/nodes                see {@link NodeRegister}
+ * /ledgers/nodes/N              the {@link StoreGeneration} of node N, and whether its store is being refilled
  * /ledgers/nodes/N/ID           node N has, or once had, a copy of the ledger; if it is the only one, the last entry
  *                               that may have been confirmed (see {@link SoleCopies})
  * /ledgers/nodes/N/ID.VERSION   asks node N to check its copy
@@ -63,6 +64,24 @@ final class Catalog implements AutoCloseable {
     }
 
     record CheckRequest(long ledgerId, String path) {}
+
+    /** What a node's store should have. */
+    record Holdings(long generation, Set<Long> ledgers) {}
+
+    /** The value of a node's index. */
+    private record Generation(long number, boolean refilling) {
+        private static final String REFILLING = " refilling";
+
+        static Generation decode(byte[] bytes) {
+            String text = new String(bytes, US_ASCII);
+            return new Generation(
+                    text.isEmpty() ? 0 : Long.parseLong(text.replace(REFILLING, "")), text.endsWith(REFILLING));
+        }
+
+        byte[] encode() {
+            return (number + (refilling ? REFILLING : "")).getBytes(US_ASCII);
+        }
+    }
 
     Catalog(NodeConfig config) {
         known = config.known();
@@ -198,6 +217,45 @@ final class Catalog implements AutoCloseable {
         });
     }
 
+    /** Like {@link #currentIndex}, for a store that is about to open. */
+    CompletableFuture<Holdings> holdingsOf(int node) {
+        return session.call(zooKeeper -> {
+            awaitQuorum(zooKeeper);
+            return new Holdings(
+                    generation(zooKeeper, node, new Stat()).number(),
+                    list(zooKeeper, node).ledgers());
+        });
+    }
+
+    CompletableFuture<Long> generationOf(int node) {
+        return session.call(zooKeeper -> {
+            awaitQuorum(zooKeeper);
+            return generation(zooKeeper, node, new Stat()).number();
+        });
+    }
+
+    /** Raises a node's generation by one if it is still {@code current}, and returns what it is then. */
+    CompletableFuture<Long> raiseGeneration(int node, long current) {
+        return session.call(
+                zooKeeper -> replaceGeneration(zooKeeper, node, current, new Generation(current + 1, false)));
+    }
+
+    /**
+     * Notes that a node's store is being refilled, and tells whether those of some nodes all are. Of several that ask, the last
+     * sees the notes of the others.
+     */
+    CompletableFuture<Boolean> areAllRefilling(int node, long current, List<Integer> nodes) {
+        return session.call(zooKeeper -> {
+            replaceGeneration(zooKeeper, node, current, new Generation(current, true));
+            for (int other : nodes) {
+                if (!generation(zooKeeper, other, new Stat()).refilling()) {
+                    return false;
+                }
+            }
+            return true;
+        });
+    }
+
     /** Returns those of some ledgers that certainly have no record. */
     CompletableFuture<Set<Long>> deletedAmong(List<Long> ledgerIds) {
         return session.call(zooKeeper -> {
@@ -261,6 +319,33 @@ final class Catalog implements AutoCloseable {
                 if (known.list().version() == list.version()) {
                     throw e;
                 }
+            }
+        }
+    }
+
+    private static Generation generation(ZooKeeper zooKeeper, int node, Stat stat)
+            throws KeeperException, InterruptedException {
+        return Generation.decode(zooKeeper.getData(indexPath(node), false, stat));
+    }
+
+    /** A voter that lags can only show a lower number, so that alone is read again after a transaction. */
+    private static long replaceGeneration(ZooKeeper zooKeeper, int node, long current, Generation next)
+            throws KeeperException, InterruptedException {
+        while (true) {
+            Stat stat = new Stat();
+            long found = generation(zooKeeper, node, stat).number();
+            if (found < current) {
+                awaitQuorum(zooKeeper);
+                found = generation(zooKeeper, node, stat).number();
+            }
+            if (found != current) {
+                return found;
+            }
+            try {
+                zooKeeper.setData(indexPath(node), next.encode(), stat.getVersion());
+                return next.number();
+            } catch (KeeperException.BadVersionException _) {
+                // Another attempt was first.
             }
         }
     }

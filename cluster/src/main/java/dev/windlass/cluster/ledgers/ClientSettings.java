@@ -6,6 +6,9 @@ import org.apache.bookkeeper.meta.MetadataDrivers;
 
 /** How BookKeeper's client is set up. */
 final class ClientSettings {
+    /** Only a request that has been mislaid takes so long. */
+    static final int LONGEST_REQUEST_SECONDS = 3_600;
+
     private ClientSettings() {}
 
     static ClientConfiguration of(Peers peers, Catalog catalog) {
@@ -22,10 +25,6 @@ final class ClientSettings {
         settings.setUseV2WireProtocol(true);
         settings.setReorderReadSequenceEnabled(true);
         settings.setFirstSpeculativeReadTimeout(300);
-
-        // Sealing needs two of three bookies, so it waits for no single one and needs no spare.
-        settings.setDelayEnsembleChange(true);
-        settings.setRecoveryReadBatchSize(16);
 
         // These limits are generous, because a whole cluster may be slow. StallWatch leaves one bookie much sooner.
         settings.setClientConnectTimeoutMillis(2_000);

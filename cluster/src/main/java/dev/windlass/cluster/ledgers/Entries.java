@@ -22,6 +22,9 @@ final class Entries {
     /** BookKeeper's entry id for the engine's entry 0. */
     static final int FIRST_ENTRY_ID = 1;
 
+    /** The two ids, the last confirmed entry, the ledger's size and the checksum. */
+    private static final int HEAD_BYTES = DigestManager.METADATA_LENGTH + Integer.BYTES;
+
     static final long NO_LEDGER_ID = 0;
 
     /** A ledger that is in no catalog, to which anyone may write to see whether a bookie answers. */
@@ -33,6 +36,13 @@ final class Entries {
     record Entry(long id, long ledgerBytes, byte[] data) {
         static Entry copyOf(LedgerEntry entry) {
             return new Entry(entry.getEntryId(), entry.getLength(), ByteBufUtil.getBytes(entry.getEntryBuffer()));
+        }
+
+        /** Takes an intact entry as a bookie stores it. */
+        static Entry copyOf(ByteBuf stored) {
+            int start = stored.readerIndex();
+            byte[] data = ByteBufUtil.getBytes(stored, start + HEAD_BYTES, stored.readableBytes() - HEAD_BYTES);
+            return new Entry(entryIdOf(stored), stored.getLong(start + 3 * Long.BYTES), data);
         }
     }
 
@@ -55,9 +65,14 @@ final class Entries {
         return stored.getLong(stored.readerIndex() + Long.BYTES);
     }
 
+    /** Returns the last entry that had been confirmed when this one was written. */
+    static long lastConfirmedOf(ByteBuf stored) {
+        return stored.getLong(stored.readerIndex() + 2 * Long.BYTES);
+    }
+
     /** Tells whether an entry, as a bookie stores it, matches its checksum. */
     static boolean isIntact(ByteBuf stored) {
-        if (stored.readableBytes() < DigestManager.METADATA_LENGTH + Integer.BYTES) {
+        if (stored.readableBytes() < HEAD_BYTES) {
             return false;
         }
         try {
@@ -68,12 +83,12 @@ final class Entries {
         }
     }
 
-    /** Returns the request that adds an entry to a bookie. All entries before it must be confirmed. */
-    static ReferenceCounted addRequest(long ledgerId, Entry entry, int flags) {
+    /** Returns the request that adds an entry to a bookie. */
+    static ReferenceCounted addRequest(long ledgerId, Entry entry, long lastConfirmed, int flags) {
         return checksums(ledgerId)
                 .computeDigestAndPackageForSending(
                         entry.id(),
-                        entry.id() - 1,
+                        lastConfirmed,
                         entry.ledgerBytes(),
                         Unpooled.wrappedBuffer(entry.data()),
                         key(),

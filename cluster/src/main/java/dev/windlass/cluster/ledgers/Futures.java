@@ -21,8 +21,17 @@ final class Futures {
     private Futures() {}
 
     static <T> T await(CompletableFuture<T> future) throws IOException, InterruptedException {
+        return await(future, MAX_WAIT_SECONDS);
+    }
+
+    /** Waits for entries that are on their way to or from bookies, which takes as long as the line needs. */
+    static <T> T awaitTransfer(CompletableFuture<T> future) throws IOException, InterruptedException {
+        return await(future, ClientSettings.LONGEST_REQUEST_SECONDS);
+    }
+
+    private static <T> T await(CompletableFuture<T> future, int seconds) throws IOException, InterruptedException {
         try {
-            return future.get(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
+            return future.get(seconds, TimeUnit.SECONDS);
         } catch (ExecutionException e) {
             throw new IOException(e.getCause());
         } catch (TimeoutException e) {

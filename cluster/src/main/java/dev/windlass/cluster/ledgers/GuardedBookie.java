@@ -5,9 +5,12 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.windlass.cluster.RareLog;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieException.LedgerFencedException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.proto.BookieProtocol;
@@ -31,6 +34,8 @@ final class GuardedBookie extends MinimalBookie {
             CHECKED_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors());
     private final RareLog failures = new RareLog(LoggerFactory.getLogger(GuardedBookie.class));
     private final LedgerStore store;
+    private final StoreGeneration generation;
+    private final Set<Long> heldAtStart;
     private final Catalog catalog;
     private final DiskSpace space;
     private final Consumer<ReadFault> onFault;
@@ -39,8 +44,16 @@ final class GuardedBookie extends MinimalBookie {
     private final Map<StoredLedger, CompletableFuture<Boolean>> admitted =
             new MapMaker().weakKeys().makeMap();
 
-    GuardedBookie(LedgerStore store, Catalog catalog, DiskSpace space, Consumer<ReadFault> onFault) {
+    GuardedBookie(
+            LedgerStore store,
+            StoreGeneration generation,
+            Set<Long> heldAtStart,
+            Catalog catalog,
+            DiskSpace space,
+            Consumer<ReadFault> onFault) {
         this.store = store;
+        this.generation = generation;
+        this.heldAtStart = heldAtStart;
         this.catalog = catalog;
         this.space = space;
         this.onFault = onFault;
@@ -82,9 +95,19 @@ final class GuardedBookie extends MinimalBookie {
         return store.fence(ledgerId).thenApply(_ -> true);
     }
 
+    /** For a missing entry, the kind of exception tells a {@link Survey} how far it can rely on that. The protocol has no more room. */
     @Override
-    public ByteBuf readEntry(long ledgerId, long entryId) throws IOException {
-        return entryId == BookieProtocol.LAST_ADD_CONFIRMED ? readLast(ledgerId) : readOrReport(ledgerId, entryId);
+    public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
+        try {
+            return entryId == BookieProtocol.LAST_ADD_CONFIRMED ? readLast(ledgerId) : readOrReport(ledgerId, entryId);
+        } catch (NoLedgerException | NoEntryException _) {
+            if (generation.hasForgotten(ledgerId)) {
+                throw new BookieException.BookieUnauthorizedAccessException();
+            }
+            throw heldAtStart.contains(ledgerId)
+                    ? new NoLedgerException(ledgerId)
+                    : new NoEntryException(ledgerId, entryId);
+        }
     }
 
     /** It may sleep, so that checking all of a node's data leaves most of its CPU to the engine. */
@@ -117,10 +140,24 @@ final class GuardedBookie extends MinimalBookie {
 
     private CompletableFuture<Boolean> isOpen(StoredLedger ledger) {
         return catalog.read(ledger.id())
-                .thenApply(record -> record.getValue().getState() == LedgerMetadata.State.OPEN)
+                .thenCompose(record -> record.getValue().getState() == LedgerMetadata.State.OPEN
+                        ? requireSoundCompany(record.getValue()).thenApply(_ -> true)
+                        : CompletableFuture.completedFuture(false))
                 .exceptionallyCompose(failure -> Futures.isDeletedLedger(failure)
                         ? CompletableFuture.completedFuture(false)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Void> requireSoundCompany(LedgerMetadata ledger) {
+        List<Integer> nodes = LedgerRecords.lastNodes(ledger);
+        return generation.mayShareWith(nodes).thenAccept(allowed -> {
+            if (!allowed) {
+                String refusal = "Nodes " + nodes + " all have empty or old disks, so they take no ledger together."
+                        + " Put back the disks that they last ran on";
+                failures.warn(refusal);
+                throw new IllegalStateException(refusal);
+            }
+        });
     }
 
     /** Sealing reads on from what this entry says was confirmed, so an earlier one serves as well as one that is damaged. */

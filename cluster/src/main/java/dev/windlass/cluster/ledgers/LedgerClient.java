@@ -55,6 +55,7 @@ final class LedgerClient implements AutoCloseable {
     private final Map<?, ?> poolsByBookie;
     private final StallWatch stallWatch;
     private final SoleCopies soleCopies;
+    private final Sealer sealer;
 
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
         this.peers = peers;
@@ -71,6 +72,7 @@ final class LedgerClient implements AutoCloseable {
         bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
         poolsByBookie = poolsOf(bookies);
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
+        sealer = new Sealer(peers, catalog, bookies, this::store);
         stallWatch = new StallWatch(peers, this::probe, this::disconnect);
         stallWatch.start(bookKeeper.getClientCtx().getScheduler());
         peers.config().known().onChange(this::leaveOldAddresses);
@@ -113,29 +115,25 @@ final class LedgerClient implements AutoCloseable {
     }
 
     CompletableFuture<ReadHandle> seal(long ledgerId) {
-        return catalog.read(ledgerId).thenCompose(record -> {
-            if (!record.getValue().isClosed()) {
-                LedgerRecords.lastNodes(record.getValue()).forEach(this::callRoll);
-            }
-            return bookKeeper
-                    .newOpenLedgerOp()
-                    .withLedgerId(ledgerId)
-                    .withDigestType(Entries.CHECKSUM)
-                    .withPassword(new byte[0])
-                    .withRecovery(true)
-                    .execute()
-                    .exceptionallyCompose(failure -> soleCopies.explainSeal(record.getValue(), failure));
-        });
+        return catalog.read(ledgerId)
+                .thenCompose(record -> record.getValue().isClosed()
+                        ? CompletableFuture.completedFuture(record)
+                        : sealInBackground(record)
+                                .exceptionallyCompose(failure -> soleCopies.explainSeal(record.getValue(), failure)))
+                .thenApply(this::newReadHandle);
     }
 
-    /** Returns a ledger's record, having sealed it if that is the only way to learn what a node should hold of it. */
+    /**
+     * Returns a ledger's record, having sealed it if that is the only way to learn what a node should hold of it. A ledger of which
+     * nothing is stored stays open.
+     */
     Versioned<LedgerMetadata> settleFor(int node, long ledgerId) throws IOException, InterruptedException {
         Versioned<LedgerMetadata> record = Futures.await(catalog.read(ledgerId));
-        if (!LedgerRecords.holdsOpenEnd(record.getValue(), node)) {
-            return record;
+        try {
+            return LedgerRecords.holdsOpenEnd(record.getValue(), node) ? sealer.seal(record) : record;
+        } catch (Sealer.NothingStored _) {
+            return Futures.await(catalog.read(ledgerId));
         }
-        Futures.await(seal(ledgerId));
-        return Futures.await(catalog.read(ledgerId));
     }
 
     /** Fails unless some bookie has the last entry of each fragment that a node should hold. Repair stores that last. */
@@ -168,9 +166,9 @@ final class LedgerClient implements AutoCloseable {
         while (next < end) {
             batchesInFlight.acquire();
             try {
-                List<Entry> batch = Futures.await(readSome(ledger, next, end, BATCH_BYTES));
-                Futures.await(CompletableFuture.allOf(batch.stream()
-                        .map(entry -> store(toNode, ledgerId, entry))
+                List<Entry> batch = Futures.awaitTransfer(readSome(ledger, next, end, BATCH_BYTES));
+                Futures.awaitTransfer(CompletableFuture.allOf(batch.stream()
+                        .map(entry -> store(toNode, ledgerId, entry, entry.id() - 1))
                         .toArray(CompletableFuture<?>[]::new)));
                 next += batch.size();
             } finally {
@@ -180,9 +178,9 @@ final class LedgerClient implements AutoCloseable {
     }
 
     /** Stores an entry on one bookie, even if the ledger is sealed. */
-    CompletableFuture<Void> store(int node, long ledgerId, Entry entry) {
+    CompletableFuture<Void> store(int node, long ledgerId, Entry entry, long lastConfirmed) {
         CompletableFuture<Void> stored = new CompletableFuture<>();
-        ReferenceCounted request = Entries.addRequest(ledgerId, entry, BookieProtocol.FLAG_RECOVERY_ADD);
+        ReferenceCounted request = Entries.addRequest(ledgerId, entry, lastConfirmed, BookieProtocol.FLAG_RECOVERY_ADD);
         try {
             bookies.addEntry(
                     Peers.bookieOf(node),
@@ -220,29 +218,21 @@ final class LedgerClient implements AutoCloseable {
         }
     }
 
-    /**
-     * Sealing asks the bookies in turn whether an entry exists, and would wait out a paused one. A bookie answers this
-     * question before the fence that follows it, so the two that are fenced first are then asked first.
-     */
-    private void callRoll(int node) {
-        peers.asked(node);
-        bookies.readEntry(
-                Peers.bookieOf(node),
-                Entries.PROBE_LEDGER_ID,
-                1,
-                (code, _, _, _, _) -> {
-                    if (code == BKException.Code.NoSuchLedgerExistsException
-                            || code == BKException.Code.NoSuchEntryException) {
-                        peers.answered(node);
-                    }
-                },
-                null,
-                BookieProtocol.FLAG_HIGH_PRIORITY);
+    private CompletableFuture<Versioned<LedgerMetadata>> sealInBackground(Versioned<LedgerMetadata> record) {
+        CompletableFuture<Versioned<LedgerMetadata>> sealed = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try {
+                sealed.complete(sealer.seal(record));
+            } catch (IOException | InterruptedException | RuntimeException e) {
+                sealed.completeExceptionally(e);
+            }
+        });
+        return sealed;
     }
 
     /** Writes to a bookie, and so finds a disk that hangs as well as a process that does. */
     private CompletableFuture<Void> probe(int node) {
-        return store(node, Entries.PROBE_LEDGER_ID, new Entry(0, 0, new byte[0]));
+        return store(node, Entries.PROBE_LEDGER_ID, new Entry(0, 0, new byte[0]), -1);
     }
 
     /** After a mere disconnect, the client would still take up a connection that it had begun to the old machine. */

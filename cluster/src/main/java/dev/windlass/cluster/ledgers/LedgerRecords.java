@@ -37,9 +37,8 @@ final class LedgerRecords {
     private LedgerRecords() {}
 
     /**
-     * Stores an ack quorum one below the number of copies. The writer keeps the full quorum with which it was created,
-     * but whoever seals the ledger reads this one, and so wants two bookies to deny an entry before it ends the ledger
-     * there. One disk that has forgotten entries is then outvoted.
+     * Stores an ack quorum one below the number of copies. The writer keeps the full quorum with which it was created. A node of
+     * release 0.3.0 that seals the ledger during an upgrade reads this one, and would otherwise end it at a single denial.
      */
     static byte[] encode(LedgerMetadata metadata) throws IOException {
         int ackQuorum = Math.max(1, metadata.getWriteQuorumSize() - 1);

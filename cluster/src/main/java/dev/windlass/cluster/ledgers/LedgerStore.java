@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
@@ -38,6 +39,7 @@ final class LedgerStore implements AutoCloseable {
     private final Path directory;
     private final Syncer syncer;
     private final StoreJournal journal;
+    private final LongAdder additions = new LongAdder();
     private final Map<Long, StoredLedger> ledgers = new ConcurrentHashMap<>();
 
     /** The ledgers that may have an open file and an index, each with its share of the room for those. */
@@ -54,6 +56,10 @@ final class LedgerStore implements AutoCloseable {
         this.directory = directory;
         this.syncer = new Syncer(device);
         this.journal = new StoreJournal(directory, syncer);
+    }
+
+    static boolean mayHoldEntries(String fileName) {
+        return fileName.endsWith(SUFFIX) || fileName.endsWith(StoreJournal.SUFFIX);
     }
 
     void recover() throws IOException, InterruptedException {
@@ -147,6 +153,11 @@ final class LedgerStore implements AutoCloseable {
         inUse.invalidate(ledger);
     }
 
+    /** Returns a number that grows with every entry that is added. */
+    long additions() {
+        return additions.sum();
+    }
+
     long journalBytes() {
         return journal.bytes();
     }
@@ -175,6 +186,9 @@ final class LedgerStore implements AutoCloseable {
 
     private CompletableFuture<Void> makeDurable(StoredLedger ledger, ByteBuf entry) throws IOException {
         noteUse(ledger);
+        if (ledger.id() != Entries.PROBE_LEDGER_ID) {
+            additions.increment();
+        }
         // A disk that falls behind is thus asked for fewer syncs, and one that keeps up for fewer bytes.
         if (entry.readableBytes() < MIN_DIRECT_BYTES * (1L + syncer.pending())) {
             return journal.append(ledger, entry);

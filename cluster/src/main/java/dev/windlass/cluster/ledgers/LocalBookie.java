@@ -23,27 +23,32 @@ final class LocalBookie implements AutoCloseable {
 
     private final NodeConfig config;
     private final StoreDirectory directory;
+    private final Set<Long> held;
     private final LedgerStore store;
     private final StoreUpkeep upkeep;
     private final GuardedBookie bookie;
     private @Nullable BookieServer server;
 
+    /** @param held the ledgers of which this node has had a copy */
     LocalBookie(
-            NodeConfig config, StoreDirectory directory, Catalog catalog, DiskSpace space, Consumer<ReadFault> onFault)
+            NodeConfig config,
+            StoreDirectory directory,
+            StoreGeneration generation,
+            Set<Long> held,
+            Catalog catalog,
+            DiskSpace space,
+            Consumer<ReadFault> onFault)
             throws IOException {
         this.config = config;
         this.directory = directory;
+        this.held = held;
         store = new LedgerStore(directory.store(), DurableFiles::sync);
-        upkeep = new StoreUpkeep(config, store, catalog, space.journalBytes());
-        bookie = new GuardedBookie(store, catalog, space, onFault);
+        upkeep = new StoreUpkeep(config, store, generation, catalog, space.journalBytes());
+        bookie = new GuardedBookie(store, generation, held, catalog, space, onFault);
     }
 
-    /**
-     * Replays the journal and starts to serve. Must be closed also if it fails.
-     *
-     * @param held the ledgers of which this node has had a copy
-     */
-    GuardedBookie start(Set<Long> held) throws IOException, InterruptedException {
+    /** Replays the journal and starts to serve. Must be closed also if it fails. */
+    GuardedBookie start() throws IOException, InterruptedException {
         store.recover();
         EntryLogImport.run(directory.takeOldStore(), held, store);
         try {

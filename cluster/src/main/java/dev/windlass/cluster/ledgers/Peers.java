@@ -151,6 +151,11 @@ final class Peers {
                 .collect(Collectors.toSet());
     }
 
+    /** Tells whether a bookie's silence has lasted longer than the starts of a cluster's nodes usually lie apart. */
+    boolean isLong(Duration silence) {
+        return silence.compareTo(giveUpAfter.dividedBy(3)) >= 0;
+    }
+
     Set<Integer> retiring() {
         return config.known().lineup().retiring();
     }

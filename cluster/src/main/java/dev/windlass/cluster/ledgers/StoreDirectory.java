@@ -15,7 +15,7 @@ import org.apache.bookkeeper.common.util.nativelib.NativeUtils;
  *
  * <pre>
  * cluster-NAME   an empty file, named for the cluster whose catalog describes the store
- * store-2/       see {@link LedgerStore}; the number is the format's version
+ * store-2/       see {@link LedgerStore} and {@link StoreGeneration}; the number is the format's version
  * store-1/       the store of an earlier release, until it has been {@linkplain EntryLogImport imported}
  * damaged/       a store that would not start, kept until its copies have been made again
  * </pre>
@@ -58,6 +58,14 @@ final class StoreDirectory {
             DurableFiles.sync(root);
         }
         return taken;
+    }
+
+    /** Tells whether there are any files that may hold entries. */
+    boolean hasEntries() throws IOException {
+        return Files.exists(root.resolve(OLD_STORE))
+                || DurableFiles.list(store()).stream()
+                        .map(file -> file.getFileName().toString())
+                        .anyMatch(name -> name.equals(OLD_STORE) || LedgerStore.mayHoldEntries(name));
     }
 
     Path damaged() {

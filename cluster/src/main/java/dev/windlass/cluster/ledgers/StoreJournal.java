@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * synced. It also knows which ledgers have changed since the last checkpoint.
  */
 final class StoreJournal {
-    private static final String SUFFIX = ".journal";
+    static final String SUFFIX = ".journal";
 
     private final Path directory;
     private final Syncer syncer;

@@ -1,15 +1,18 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.OutOfStepException;
 import dev.windlass.cluster.RareLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
-/** Takes a store's checkpoints, and deletes the files of deleted ledgers. The latter may wait for the voters, so each has a thread. */
+/** Takes a store's checkpoints on one thread. Another, which may wait for the voters, deletes the files of deleted ledgers and raises its generation. */
 final class StoreUpkeep implements AutoCloseable {
     private static final Duration JOURNAL_POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
@@ -19,6 +22,8 @@ final class StoreUpkeep implements AutoCloseable {
     private final RareLog failures = RareLog.afterAWhile(LoggerFactory.getLogger(StoreUpkeep.class));
     private final CountDownLatch closed = new CountDownLatch(1);
     private final LedgerStore store;
+    private final StoreGeneration generation;
+    private final KnownNodes known;
     private final Catalog catalog;
     private final int node;
     private final long maxJournalBytes;
@@ -27,17 +32,24 @@ final class StoreUpkeep implements AutoCloseable {
     private long checkpointedAtNanos = System.nanoTime();
     private Catalog.Index index = Catalog.Index.UNREAD;
 
+    private Changes witnessed = new Changes(-1, -1);
+
+    private record Changes(long indexVersion, long additions) {}
+
     private interface Chore {
         void run() throws IOException, InterruptedException;
     }
 
-    StoreUpkeep(NodeConfig config, LedgerStore store, Catalog catalog, long maxJournalBytes) {
+    StoreUpkeep(
+            NodeConfig config, LedgerStore store, StoreGeneration generation, Catalog catalog, long maxJournalBytes) {
         this.store = store;
+        this.generation = generation;
+        this.known = config.known();
         this.catalog = catalog;
         this.node = config.id();
         this.maxJournalBytes = maxJournalBytes;
         checkpoints = repeating("ledger-checkpoint", JOURNAL_POLL_INTERVAL, this::checkpointIfDue);
-        collections = repeating("ledger-collector", config.spaced(COLLECTION_INTERVAL), this::collect);
+        collections = repeating("ledger-collector", config.spaced(COLLECTION_INTERVAL), this::keepInStepWithCatalog);
     }
 
     void start() {
@@ -66,16 +78,36 @@ final class StoreUpkeep implements AutoCloseable {
         }
     }
 
+    private void keepInStepWithCatalog() throws IOException, InterruptedException {
+        try {
+            index = Futures.await(catalog.index(node, index));
+            collect();
+            Changes now = new Changes(index.version(), store.additions());
+            if (!now.equals(witnessed)) {
+                generation.advance();
+                witnessed = now;
+            }
+        } catch (OutOfStepException e) {
+            known.depart(e.departure());
+        }
+    }
+
     /** This node's index may be stale, so it only names the ledgers to ask about. */
     private void collect() throws IOException, InterruptedException {
-        index = Futures.await(catalog.index(node, index));
         List<Long> unlisted = store.ledgerIds().stream()
                 .filter(ledgerId -> !index.ledgers().contains(ledgerId))
                 .limit(MAX_LOOKUPS_PER_ROUND)
                 .toList();
-        if (!unlisted.isEmpty()) {
-            for (long ledgerId : Futures.await(catalog.deletedAmong(unlisted))) {
+        if (unlisted.isEmpty()) {
+            return;
+        }
+        Set<Long> deleted = Futures.await(catalog.deletedAmong(unlisted));
+        generation.requireCurrentCatalog();
+        for (long ledgerId : deleted) {
+            try {
                 store.delete(ledgerId);
+            } catch (IOException e) {
+                failures.warn("The file of deleted ledger " + ledgerId + " cannot be removed yet: " + e);
             }
         }
     }
@@ -87,7 +119,7 @@ final class StoreUpkeep implements AutoCloseable {
                     try {
                         chore.run();
                     } catch (IOException | RuntimeException e) {
-                        failures.warn("The ledger store cannot free space yet: " + e.getMessage());
+                        failures.warn("The ledger store cannot finish its upkeep yet: " + e.getMessage());
                     }
                 }
             } catch (InterruptedException _) {

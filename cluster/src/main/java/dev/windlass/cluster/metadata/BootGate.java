@@ -3,6 +3,7 @@ package dev.windlass.cluster.metadata;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.OtherClusterException;
+import dev.windlass.cluster.OutOfStepException;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.metadata.Answers.Answer;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class BootGate {
     private static final Logger LOG = LoggerFactory.getLogger(BootGate.class);
     private static final long RETRY_MILLIS = 100;
+    private static final String A_COPY = "a copy of the cluster that has run on by itself";
     private static final String RESUME_OR_BEGIN =
             "To resume that cluster, put back the data directories of most of its voters."
                     + " To begin a new one, empty those of all nodes";
@@ -59,8 +62,12 @@ final class BootGate {
                 // It ends before the cluster began, or is that of a cluster which never stored anything.
                 history.disown();
             }
-            Poll poll = poll(answers.standingsIn(cluster), afterBarrier);
-            if (cluster.isEmpty() && answers.areDivided()) {
+            Forks kin = withoutForks(answers.standingsIn(cluster));
+            Poll poll = poll(kin.answers(), afterBarrier);
+            if (!kin.divided().isEmpty()) {
+                progress.warn("Node %d cannot tell which history to take. Some of nodes %s have directories from %s"
+                        .formatted(config.id(), kin.divided(), A_COPY));
+            } else if (cluster.isEmpty() && answers.areDivided()) {
                 progress.warn("Node " + config.id() + " cannot tell which cluster to join: the other voters' data"
                         + " directories belong to different ones");
             } else if (cluster.isEmpty() && leftOver.stream().anyMatch(poll.silentVoters()::contains)) {
@@ -75,8 +82,7 @@ final class BootGate {
             } else if (poll.showsLoss()
                     || ((cluster.isPresent() || electorate.number() > 0)
                             && poll.newest().position() == 0)) {
-                throw new IOException("The metadata in " + history.root() + " is damaged, missing or unreadable, and no"
-                        + " other voter has a whole copy. Restore a majority of the voters' data directories");
+                throw loss();
             } else if (cluster.isPresent() && poll.isMostlyEmpty()) {
                 String refusal = "Node %d has the metadata of cluster %s, but nodes %s have none. %s"
                         .formatted(poll.newest().voter(), cluster.get(), poll.emptyVoters(), RESUME_OR_BEGIN);
@@ -103,6 +109,15 @@ final class BootGate {
         return false;
     }
 
+    private IOException loss() {
+        String refusal = "The metadata in " + history.root() + " is old, damaged, missing or unreadable, and no other"
+                + " voter has a whole copy. Restore a majority of the voters' data directories";
+        return history.onlyWitnessOfLoss()
+                .<IOException>map(file ->
+                        new OutOfStepException(refusal + ". To go on without its latest writes, delete " + file))
+                .orElseGet(() -> new IOException(refusal));
+    }
+
     private Answers askOthers() throws InterruptedException {
         List<Callable<Answer>> questions = IntStream.range(
                         0, electorate.voters().size())
@@ -122,12 +137,33 @@ final class BootGate {
         return new Answers(electorate.voters().size(), answers);
     }
 
-    private Poll poll(List<Standing> others, boolean afterBarrier) {
-        List<Standing> answers = new ArrayList<>(others);
-        answers.add(history.standing(config.id(), false));
+    /** Returns the answers that count, this voter's among them, and fails if it is the one that is out of place. */
+    private Forks withoutForks(List<Standing> others) throws IOException {
+        Standing own = history.standing(config.id(), false);
+        Forks all = new Forks(
+                electorate.voters().size(),
+                Stream.concat(others.stream(), Stream.of(own)).toList());
+        List<Integer> rivals = all.rivalsOf(own);
+        if (all.isOutvoted(own)) {
+            throw new OutOfStepException(
+                    ("The data directory %s is from %s: its metadata has parted from that of nodes %s."
+                                    + " Its data is unharmed. Start this node on the directory that it had among them, or on an empty one")
+                            .formatted(config.dataDir(), A_COPY, rivals));
+        }
+        if (!rivals.isEmpty()) {
+            strangers.warn("Node %d does not count nodes %s. Either their directories or its own are from %s"
+                    .formatted(config.id(), rivals, A_COPY));
+        }
+        return all.around(own);
+    }
+
+    private Poll poll(List<Standing> counted, boolean afterBarrier) {
+        List<Standing> answers = new ArrayList<>(counted);
         // So that a voter whose files turn out to be damaged is not the one chosen every time.
         Collections.shuffle(answers);
-        return new Poll(electorate.voters().size(), electorate.number() > 0, answers, afterBarrier);
+        boolean changed = electorate.number() > 0
+                && answers.stream().noneMatch(answer -> answer.showsWriteBy(electorate.number()));
+        return new Poll(electorate.voters().size(), changed, answers, afterBarrier);
     }
 
     private boolean commitBarrier() throws InterruptedException {

@@ -1,6 +1,8 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.disk.Mark;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,10 +10,13 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -35,11 +40,28 @@ final class History {
     /** Whether a file could not be read at all, so that it may hold writes beyond the position. */
     private volatile boolean unreadable;
 
+    private volatile Lineage.@Nullable Seen lineage;
+
+    /** Present on a lone voter, which has nobody else to tell it that its log has lost writes, or that all of it is old. */
+    private final Optional<Mark> witness;
+
     History(Path root) {
+        this(root, Optional.empty());
+    }
+
+    private History(Path root, Optional<Mark> witness) {
+        this.witness = witness;
         this.root = root;
         this.directory = directoryIn(root);
         this.promised = new Mark(root, "promised");
         this.reached = new Mark(root, "reached");
+    }
+
+    static History of(NodeConfig config) {
+        boolean alone = config.voters().size() == 1;
+        return new History(
+                config.dataDir().resolve("metadata"),
+                alone ? Optional.of(new Mark(config.dataDir(), "metadata-reached")) : Optional.empty());
     }
 
     /** Returns where ZooKeeper keeps its snapshots and logs. */
@@ -82,8 +104,20 @@ final class History {
 
     Standing standing(int voter, boolean active) {
         // Read in the opposite order to that in which they grow, so that a sound disk never seems to have lost a write.
-        long once = unreadable ? Math.max(reached.get(), position + 1) : reached.get();
-        return new Standing(voter, position, once, promisedEpoch(), active);
+        long marked = Math.max(reached.get(), witness.map(Mark::get).orElse(0L));
+        long once = unreadable ? Math.max(marked, position + 1) : marked;
+        return new Standing(voter, position, once, promisedEpoch(), active, lineage);
+    }
+
+    /** Returns the file that alone shows this history to have lost writes, if one does. */
+    Optional<Path> onlyWitnessOfLoss() {
+        return witness.filter(mark -> position > 0 && !unreadable && reached.get() <= position && mark.get() > position)
+                .flatMap(Mark::file);
+    }
+
+    /** Notes the lineage of a tree that holds this history, or a recent part of it. */
+    void noteLineage(DataTree tree) {
+        lineage = tree.lastProcessedZxid > 0 ? Lineage.Seen.in(tree) : null;
     }
 
     /** Reads the disk, while ZooKeeper is not running. */
@@ -91,15 +125,20 @@ final class History {
         DurableFiles.createDirectories(directory);
         promised.load();
         reached.load();
+        if (witness.isPresent()) {
+            witness.get().load();
+        }
         unreadable = !isReadable();
         Image image = Image.read(root);
         position = image.position();
+        noteLineage(image.tree());
         return image;
     }
 
     /** Has the disk count as empty. Its files stay until another history takes their place. */
     void disown() {
         position = 0;
+        lineage = null;
     }
 
     /** Fails unless there is room for a snapshot and a log. Only a real write shows a quota or a failing device. */
@@ -126,6 +165,7 @@ final class History {
             }
         }
         position = image.position();
+        noteLineage(image.tree());
         unreadable = false;
         reached.set(position);
         DurableFiles.syncTree(root);
@@ -168,6 +208,10 @@ final class History {
             position = synced;
             // Left unsynced: a mark that falls behind in a power cut only claims less.
             reached.set(synced);
+            if (witness.isPresent()) {
+                witness.get().set(synced);
+                DurableFiles.sync(witness.get().directory());
+            }
         }
     }
 

@@ -37,6 +37,13 @@ final class HistoryWriter extends FileTxnSnapLog {
         return failure;
     }
 
+    /** Notes a state that the leader has sent, or that a committed write has led to. The caller holds the tree still. */
+    void noteState(DataTree tree) {
+        if (!closed) {
+            history.noteLineage(tree);
+        }
+    }
+
     /** Saves the state with which this voter joins an epoch, which ends whatever it had logged in earlier ones. */
     void joinEpoch(Snapshot state) throws IOException {
         guarded(() -> {

@@ -8,10 +8,12 @@ import java.util.stream.IntStream;
  * One round of answers at the boot gate, the asker's own among them, and what may be concluded from it.
  *
  * @param voters how many voters there are
- * @param changed whether the cluster has had other voters before these
+ * @param changed whether these voters have just taken over from others, and are not known to have written anything
  * @param afterBarrier whether the other voters had committed a write of the asker's before they were asked
  */
 record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBarrier) {
+    private static final int FEWEST_VOTERS_BEFORE_A_CHANGE = 3;
+
     /**
      * Tells whether an acknowledgement from before the asker's crash may yet commit a write that no answer shows. A
      * barrier rules that out, as it commits after all such writes.
@@ -41,11 +43,12 @@ record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBa
     }
 
     /**
-     * Tells whether most voters have no history, although none has been added. Nothing then shows whether the others' is the
-     * latest, or even that of the cluster which was meant to start.
+     * Tells whether most voters have no history, and more than a change of voters and one bad disk explain. Nothing then shows
+     * whether the others' is the latest, or even that of the cluster which was meant to start.
      */
     boolean isMostlyEmpty() {
-        return !changed && emptyVoters().size() > voters / 2;
+        int mayBeNew = Math.max(1, voters - FEWEST_VOTERS_BEFORE_A_CHANGE);
+        return emptyVoters().size() > Math.max(voters / 2, changed ? mayBeNew + 1 : 0);
     }
 
     List<Integer> emptyVoters() {

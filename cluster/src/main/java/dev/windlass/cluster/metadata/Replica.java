@@ -49,6 +49,7 @@ final class Replica extends ZKDatabase {
             if (digest != null) {
                 checkDigest(tree, digest.getTreeDigest());
             }
+            writer.noteState(tree);
             return result;
         }
     }
@@ -73,6 +74,7 @@ final class Replica extends ZKDatabase {
             }
             setlastProcessedZxid(received.position());
             checkDigest(getDataTree(), received.digest());
+            writer.noteState(getDataTree());
             lastSnapshot = received;
         }
     }

@@ -1,5 +1,7 @@
 package dev.windlass.cluster.metadata;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a voter tells a peer that is at the boot gate.
  *
@@ -7,8 +9,20 @@ package dev.windlass.cluster.metadata;
  * @param reached a position that its disk is known to have held once
  * @param promisedEpoch it follows no leader of an earlier epoch
  * @param active whether it leads or follows, so that a write may be under way
+ * @param lineage that of its history, at a position near the end, unless it has none or does not tell
  */
-record Standing(int voter, long position, long reached, long promisedEpoch, boolean active) {
+record Standing(
+        int voter, long position, long reached, long promisedEpoch, boolean active, Lineage.@Nullable Seen lineage) {
+    /** Tells whether one of two voters has the history of a copy of the cluster. */
+    boolean hasPartedFrom(Standing other) {
+        return lineage != null && other.lineage != null && lineage.hasPartedFrom(other.lineage);
+    }
+
+    /** Tells whether a set of voters is known to have written to this history. */
+    boolean showsWriteBy(int electorate) {
+        return lineage != null && lineage.lineage().electorate() >= electorate;
+    }
+
     /** Tells whether this voter may have lost writes, as far as can be seen. A disk that was rolled back looks sound. */
     boolean suspect() {
         return position == 0 || position < reached;

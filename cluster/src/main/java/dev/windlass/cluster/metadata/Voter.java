@@ -54,7 +54,7 @@ public final class Voter implements AutoCloseable {
 
     private Voter(NodeConfig config) throws IOException {
         this.config = config;
-        this.history = new History(config.dataDir().resolve("metadata"));
+        this.history = History.of(config);
         this.gateServer = new GateServer(config, () -> electorate, this::standing, history);
         this.supervisor = Thread.ofPlatform().name("voter").daemon().unstarted(this::supervise);
     }

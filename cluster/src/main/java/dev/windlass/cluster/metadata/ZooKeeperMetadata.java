@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /** {@link Metadata} on ZooKeeper, with one znode for each key. */
 public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMetadata.class);
+    static final String PREFIX = "/windlass-";
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9.-]{1,200}");
     private static final Duration DEADLINE = Duration.ofSeconds(2);
     private static final int ANY_VERSION = -1;
@@ -144,6 +145,6 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
         if (!KEY.matcher(key).matches()) {
             throw new IllegalArgumentException("A key is 1 to 200 letters, digits, dots and hyphens, not: " + key);
         }
-        return "/windlass-" + key;
+        return PREFIX + key;
     }
 }

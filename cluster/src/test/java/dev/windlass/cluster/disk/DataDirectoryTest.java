@@ -33,7 +33,7 @@ class DataDirectoryTest {
             opened.saveNodeList(list);
         }
 
-        assertThat(directory.resolve("windlass-format-4.node-2")).exists();
+        assertThat(directory.resolve("windlass-format-5.node-2")).exists();
         assertRefused(3, 5, "belongs to node 2, but this is node 3");
         try (DataDirectory opened = open(2, 6)) {
             assertThat(opened.nodeList()).contains(list);
@@ -63,8 +63,8 @@ class DataDirectoryTest {
 
     @Test
     void aNewerFormatIsRefused() throws IOException {
-        Files.createFile(directory.resolve("windlass-format-5.anything"));
-        assertRefused(0, 1, "has format 5, and this release reads only formats 1 to 4");
+        Files.createFile(directory.resolve("windlass-format-6.anything"));
+        assertRefused(0, 1, "has format 6, and this release reads only formats 1 to 5");
     }
 
     @ParameterizedTest
@@ -77,7 +77,7 @@ class DataDirectoryTest {
         open(2, 5).close();
 
         assertThat(DurableFiles.list(directory))
-                .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-4." + owner));
+                .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-5." + owner));
     }
 
     /** A crash leaves the marker with either number, and the stamp present or not. */
@@ -111,7 +111,7 @@ class DataDirectoryTest {
     void anAbsentDirectoryIsCreated() throws IOException {
         DurableFiles.deleteTree(directory);
         open(0, 1).close();
-        assertThat(directory.resolve("windlass-format-4.node-0-of-1")).exists();
+        assertThat(directory.resolve("windlass-format-5.node-0-of-1")).exists();
     }
 
     private DataDirectory open(int id, int nodes) throws IOException {

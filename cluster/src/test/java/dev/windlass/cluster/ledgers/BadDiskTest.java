@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.apache.bookkeeper.client.BKException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,9 +95,12 @@ class BadDiskTest {
         }
 
         cluster.start(2);
-        assertThatThrownBy(cluster.node(2).seal(ledgers.getFirst())::join).hasCauseInstanceOf(BKException.class);
+        assertThatThrownBy(cluster.node(2).seal(ledgers.getFirst())::join).hasMessageContaining("cannot be sealed");
         assertThat(cluster.node(2).copies()).isEqualTo(Copies.REPAIRING);
         cluster.start(1);
+        // This succeeds only if the disk does not know that it is old.
+        cluster.node(2).seal(ledgers.getFirst()).exceptionally(_ -> null).join();
+        cluster.start(0);
         ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 12));
 
         assertNodeTwoAloneHolds(ledgers, 12);
@@ -115,9 +117,11 @@ class BadDiskTest {
         }
 
         cluster.start(2);
-        assertThatThrownBy(cluster.node(2).seal(ledgers.getLast())::join).hasCauseInstanceOf(BKException.class);
+        assertThatThrownBy(cluster.node(2).seal(ledgers.getLast())::join).hasMessageContaining("cannot be sealed");
         cluster.start(1);
-        ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 9));
+        for (long ledgerId : ledgers) {
+            assertHolds(cluster.awaitSeal(2, ledgerId), 9);
+        }
 
         assertNodeTwoAloneHolds(ledgers, 9);
     }
@@ -184,7 +188,7 @@ class BadDiskTest {
         }
 
         cluster.start(0, 1);
-        assertThatThrownBy(cluster.node(0).seal(ledgerId)::join).hasCauseInstanceOf(BKException.class);
+        assertThatThrownBy(cluster.node(0).seal(ledgerId)::join).hasMessageContaining("cannot be sealed");
         cluster.start(2);
 
         cluster.awaitComplete();

@@ -56,7 +56,7 @@ class BookieTlsTest {
                     threads);
             List<CompletableFuture<Void>> calls = new ArrayList<>();
             while (!drops.isDone()) {
-                calls.add(client.store(0, 1, new Entry(calls.size(), 0, SECRET.getBytes(ISO_8859_1))));
+                calls.add(client.store(0, 1, new Entry(calls.size(), 0, SECRET.getBytes(ISO_8859_1)), -1));
                 LockSupport.parkNanos(20_000);
             }
             drops.get();

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.bookkeeper.client.BKException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,7 +51,7 @@ class ReadErrorTest {
             try (var _ = cluster.makeUnreadable(cluster.fileOf(0, open));
                     var _ = cluster.makeUnreadable(cluster.fileOf(1, open))) {
                 cluster.start(0, 1);
-                assertThatThrownBy(cluster.node(0).seal(open)::join).hasCauseInstanceOf(BKException.class);
+                assertThatThrownBy(cluster.node(0).seal(open)::join).hasMessageContaining("cannot be sealed");
             }
 
             cluster.start(2);

@@ -3,6 +3,7 @@ package dev.windlass.cluster.ledgers;
 import static dev.windlass.cluster.ledgers.Samples.assertHolds;
 import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
@@ -43,6 +44,36 @@ class RetirementTest {
             }
             cluster.stopAllBut(0);
             assertHolds(cluster.node(0).seal(open.id()).join(), 30);
+        }
+    }
+
+    @Test
+    void theLastCopySealsALedgerOnlyOnceTheTwoDeadNodesAreBeingRetired(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 6).startAll();
+                ZooKeeperClient voters = new ZooKeeperClient(cluster.config(0))) {
+            cluster.node(0).avoid(Set.of(1, 2, 3));
+            long ledgerId = write(cluster.node(0), 30).id();
+            assertThat(cluster.holders(ledgerId)).containsExactlyInAnyOrder(0, 4, 5);
+            cluster.stop(3, 4, 5);
+            cluster.node(0).avoid(Set.of(3, 4, 5));
+            for (int attempt = 0; attempt < 3; attempt++) {
+                assertThatThrownBy(cluster.node(0).seal(ledgerId)::join)
+                        .hasMessageContainingAll("node 4 does not answer", "node 5 does not answer", "Retire");
+                Thread.sleep(200);
+            }
+
+            NodeConfig config = cluster.config(0);
+            NodeRegister register = new NodeRegister(config.known(), voters);
+            register.replace(config.known().list(), withLeavers(config.known().list()));
+            for (int node = 0; node < 3; node++) {
+                // The catalog refuses a change under an old list, which tells the node of the new one.
+                cluster.awaitCreate(node);
+            }
+            for (int node : LEAVERS) {
+                TestCluster.await("node " + node + " holds nothing", () -> register.isDrained(node));
+            }
+            cluster.stopAllBut(1);
+            assertHolds(cluster.node(1).seal(ledgerId).join(), 30);
         }
     }
 

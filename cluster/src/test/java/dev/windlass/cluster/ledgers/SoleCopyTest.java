@@ -39,6 +39,7 @@ class SoleCopyTest {
         append(writer, 1);
         cluster.stop(0);
         cluster.rollBack(0);
+        cluster.hideAge(0);
         cluster.start(0);
 
         assertLost(cluster.node(0).seal(writer.id()), "entry 6 of ledger " + writer.id() + " (samples) is missing");

@@ -39,7 +39,6 @@ import org.apache.zookeeper.server.ZooKeeperServer;
  */
 final class TestCluster implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Duration GIVE_UP_AFTER = Duration.ofMillis(300);
     private static final long RESERVE_BYTES = 64 << 20;
 
     private final Path root;
@@ -51,6 +50,7 @@ final class TestCluster implements AutoCloseable {
     private final List<ServerCnxnFactory> listeners = new ArrayList<>();
     private final Catalog catalog;
     private ZooKeeperServer zooKeeper;
+    private Duration giveUpAfter = Duration.ofMillis(300);
 
     TestCluster(Path root, int size) throws Exception {
         this.root = root;
@@ -107,6 +107,11 @@ final class TestCluster implements AutoCloseable {
         return Peers.nodesOf(record(ledgerId).getAllEnsembles().lastEntry().getValue());
     }
 
+    TestCluster givingUpAfter(Duration silence) {
+        giveUpAfter = silence;
+        return this;
+    }
+
     TestCluster startAll() throws Exception {
         start(IntStream.range(0, size).toArray());
         return this;
@@ -128,7 +133,7 @@ final class TestCluster implements AutoCloseable {
         Files.createDirectories(dataDir(node));
         return BookKeeperLedgers.start(
                 config(node),
-                GIVE_UP_AFTER,
+                giveUpAfter,
                 new DiskSpace(() -> full.contains(node) ? RESERVE_BYTES - 1 : RESERVE_BYTES, RESERVE_BYTES));
     }
 
@@ -298,6 +303,41 @@ final class TestCluster implements AutoCloseable {
         return created.get();
     }
 
+    /** Seals a ledger, trying again as the engine does. */
+    Ledgers.Reader awaitSeal(int node, long ledgerId) throws Exception {
+        AtomicReference<Ledgers.Reader> sealed = new AtomicReference<>();
+        await("the ledger can be sealed", () -> {
+            sealed.set(node(node).seal(ledgerId).exceptionally(_ -> null).join());
+            return sealed.get() != null;
+        });
+        return sealed.get();
+    }
+
+    /** Waits until a node has raised its generation, which a change of its store leads to. */
+    void awaitGenerationAbove(int node, long number) throws Exception {
+        await(
+                "node " + node + " has a new generation",
+                () -> catalog.generationOf(node).join() > number);
+    }
+
+    /** Has a stopped node's store pass for current, like one that is only a moment old. */
+    void hideAge(int node) throws IOException {
+        for (Path file : files(node)) {
+            if (file.getFileName().toString().startsWith("generation.")) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    /** Takes a stopped node's disk away, until the result is closed. What the node writes meanwhile is then gone. */
+    AutoCloseable unmount(int node) throws IOException {
+        Path volume = Files.move(dataDir(node), root.resolve("volume-" + node));
+        return () -> {
+            wipe(node);
+            Files.move(volume, dataDir(node));
+        };
+    }
+
     /** Plays an engine that has caught up, and waits for the check that had given way to it. */
     void awaitComplete() throws Exception {
         nodes.values().forEach(node -> node.setCatchingUp(false));
@@ -321,6 +361,21 @@ final class TestCluster implements AutoCloseable {
         listeners.forEach(ServerCnxnFactory::shutdown);
         listeners.clear();
         zooKeeper.getZKDatabase().close();
+    }
+
+    /** Copies the metadata. Closing the result puts the copy back. */
+    AutoCloseable backUpZooKeeper() throws IOException, InterruptedException {
+        Path directory = root.resolve("zookeeper");
+        Path backup = root.resolve("old-zookeeper");
+        stopZooKeeper();
+        FileUtils.copyDirectory(directory.toFile(), backup.toFile());
+        startZooKeeper();
+        return () -> {
+            stopZooKeeper();
+            DurableFiles.deleteTree(directory);
+            Files.move(backup, directory);
+            startZooKeeper();
+        };
     }
 
     void expireSessions() {

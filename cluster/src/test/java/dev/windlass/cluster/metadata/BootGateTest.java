@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cluster.Port;
+import dev.windlass.cluster.disk.Mark;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
@@ -110,6 +111,41 @@ class BootGateTest {
             assertThatIOException()
                     .isThrownBy(() -> Voter.start(voters.config(0)))
                     .withMessageContaining("no other voter has a whole copy");
+        }
+    }
+
+    @Test
+    void aLoneVoterSeesDamageThatAPowerCutHasLeftUnmarked() throws Exception {
+        try (Voters voters = new Voters(root, 1)) {
+            voters.start(0);
+            counter.advance(voters.client(0), 10);
+            voters.stop(0);
+            Mark reached = new Mark(voters.disk(0), "reached");
+            reached.load();
+            reached.set(1);
+            Damage.LOGS_FLIPPED.applyTo(voters.disk(0), new Random(1));
+
+            assertThatIOException()
+                    .isThrownBy(() -> Voter.start(voters.config(0)).close())
+                    .withMessageContaining("no other voter has a whole copy");
+        }
+    }
+
+    @Test
+    void aLoneVoterRefusesAnOldCopyOfItsMetadata() throws Exception {
+        try (Voters voters = new Voters(root, 1)) {
+            voters.start(0);
+            counter.advance(voters.client(0), 1);
+            voters.stop(0);
+            Damage.backUp(voters.disk(0));
+            voters.start(0);
+            counter.advance(voters.client(0), 1);
+            voters.stop(0);
+            Damage.ROLLED_BACK.applyTo(voters.disk(0), new Random(1));
+
+            assertThatIOException()
+                    .isThrownBy(() -> Voter.start(voters.config(0)).close())
+                    .withMessageContainingAll("is old", "delete", "metadata-reached");
         }
     }
 

@@ -8,10 +8,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PollTest {
-    private static final Standing SOUND = new Standing(0, 20, 20, 1, false);
-    private static final Standing ACTIVE = new Standing(1, 20, 20, 1, true);
-    private static final Standing EMPTY = new Standing(2, 0, 0, 0, false);
-    private static final Standing DAMAGED = new Standing(3, 10, 21, 1, false);
+    private static final Standing SOUND = new Standing(0, 20, 20, 1, false, null);
+    private static final Standing ACTIVE = new Standing(1, 20, 20, 1, true, null);
+    private static final Standing EMPTY = new Standing(2, 0, 0, 0, false, null);
+    private static final Standing DAMAGED = new Standing(3, 10, 21, 1, false, null);
 
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 2", "3, 3", "4, 3", "5, 4"})
@@ -40,6 +40,18 @@ class PollTest {
                 .isEqualTo(3);
         assertThat(new Poll(4, true, List.of(SOUND, SOUND), false).answersNeeded())
                 .isEqualTo(3);
+    }
+
+    @Test
+    void aChangeOfVotersExplainsOnlyAsManyEmptyDisksAsItCanHaveAddedAndOneMore() {
+        assertThat(new Poll(4, true, List.of(SOUND, EMPTY, EMPTY, EMPTY), false).isMostlyEmpty())
+                .isTrue();
+        assertThat(new Poll(5, true, List.of(SOUND, EMPTY, EMPTY, EMPTY, EMPTY), false).isMostlyEmpty())
+                .isTrue();
+        assertThat(new Poll(5, true, List.of(SOUND, SOUND, EMPTY, EMPTY, EMPTY), false).isMostlyEmpty())
+                .isFalse();
+        assertThat(new Poll(5, false, List.of(SOUND, SOUND, EMPTY, EMPTY, EMPTY), false).isMostlyEmpty())
+                .isTrue();
     }
 
     @Test

@@ -1,28 +1,28 @@
-package dev.windlass.cluster.metadata;
+package dev.windlass.cluster.disk;
 
-import dev.windlass.cluster.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A number kept as the name of an empty file, where it changes in one step and has no bytes that could be damaged. */
-final class Mark {
+public final class Mark {
     private final Path directory;
     private final String prefix;
     private @Nullable Path file;
     private volatile long value;
 
-    Mark(Path directory, String name) {
+    public Mark(Path directory, String name) {
         this.directory = directory;
         this.prefix = name + ".";
     }
 
     /** Reads the mark, which is 0 if it is missing. It comes before any other call. */
-    synchronized void load() throws IOException {
+    public synchronized void load() throws IOException {
         file = null;
         long found = 0;
         Pattern names = Pattern.compile(Pattern.quote(prefix) + "[0-7][0-9a-f]{15}");
@@ -36,12 +36,24 @@ final class Mark {
         value = found;
     }
 
-    long get() {
+    public synchronized boolean exists() {
+        return file != null;
+    }
+
+    public synchronized Optional<Path> file() {
+        return Optional.ofNullable(file);
+    }
+
+    public Path directory() {
+        return directory;
+    }
+
+    public long get() {
         return value;
     }
 
     /** Changes the number. Until the directory has been synced, a power cut may bring back an earlier one. */
-    synchronized void set(long newValue) throws IOException {
+    public synchronized void set(long newValue) throws IOException {
         Path newFile = directory.resolve(prefix + HexFormat.of().toHexDigits(newValue));
         if (file == null) {
             Files.createFile(newFile);

@@ -1,0 +1,242 @@
+package dev.windlass.cluster.ledgers;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.windlass.cluster.ledgers.Entries.Entry;
+import dev.windlass.cluster.ledgers.SealRule.Vote;
+import dev.windlass.cluster.ledgers.Survey.Answer;
+import dev.windlass.cluster.ledgers.Survey.Found;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/**
+ * Finds where an open ledger ends, and closes it there in the catalog. It keeps every entry that any copy shows, up to the first
+ * that none does and that the {@link SealRule} lets go. BookKeeper's own recovery would stop at the first two denials.
+ */
+final class Sealer {
+    private static final Duration LOOK_AGAIN_AFTER = Duration.ofMillis(20);
+
+    /** A bookie may hang on a node that the coordinator still hears from. */
+    private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
+
+    /** Bounds the memory of one seal. */
+    private static final int ENTRIES_IN_FLIGHT = 4;
+
+    private final Peers peers;
+    private final Catalog catalog;
+    private final BookieClient bookies;
+    private final Store store;
+
+    /** Since when each has failed to answer. One that has not been asked lately may have been well in between. */
+    private final Cache<Lapse, Long> lapsesSinceNanos =
+            CacheBuilder.newBuilder().expireAfterAccess(Duration.ofSeconds(30)).build();
+
+    interface Store {
+        CompletableFuture<Void> on(int node, long ledgerId, Entry entry, long lastConfirmed);
+    }
+
+    /** No copy has even the header. Either its writer never got that far, or it is on disks that are away, so it is not closed. */
+    static final class NothingStored extends IOException {
+        NothingStored(long ledgerId, List<Integer> nodes) {
+            super("Nodes %s have nothing of ledger %d. Put back the disks that they had when it was written"
+                    .formatted(nodes, ledgerId));
+        }
+    }
+
+    /** A node's failure to read one ledger, or with {@link Entries#NO_LEDGER_ID} its failure to answer at all. */
+    private record Lapse(int node, long ledgerId) {}
+
+    Sealer(Peers peers, Catalog catalog, BookieClient bookies, Store store) {
+        this.peers = peers;
+        this.catalog = catalog;
+        this.bookies = bookies;
+        this.store = store;
+    }
+
+    /** Returns the ledger's record once that is closed, by this call or by another. */
+    Versioned<LedgerMetadata> seal(Versioned<LedgerMetadata> lastSeen) throws IOException, InterruptedException {
+        Versioned<LedgerMetadata> record = lastSeen;
+        while (!record.getValue().isClosed()) {
+            LedgerMetadata ledger = record.getValue();
+            // The first step keeps the writer from moving to other bookies.
+            LedgerMetadata next = ledger.getState() == LedgerMetadata.State.OPEN
+                    ? LedgerMetadataBuilder.from(ledger).withInRecoveryState().build()
+                    : closed(ledger);
+            try {
+                record = Futures.await(catalog.update(next, record.getVersion(), Set.of()));
+            } catch (IOException e) {
+                if (BKException.getExceptionCode(e) != BKException.Code.MetadataVersionException) {
+                    throw e;
+                }
+                record = Futures.await(catalog.read(ledger.getLedgerId()));
+            }
+        }
+        return record;
+    }
+
+    private LedgerMetadata closed(LedgerMetadata ledger) throws IOException, InterruptedException {
+        long ledgerId = ledger.getLedgerId();
+        List<Integer> nodes = LedgerRecords.lastNodes(ledger);
+        Optional<Found> tip = anyLastEntry(ledgerId, nodes);
+        long confirmed = Math.max(
+                ledger.getAllEnsembles().lastKey() - 1,
+                tip.map(Found::lastConfirmed).orElse(-1L));
+        long likelyEnd = tip.map(found -> found.entry().id() + 1).orElse(0L);
+        long bytes = tip.map(found -> found.entry().ledgerBytes()).orElse(Long.MAX_VALUE);
+        long end = confirmed + 1;
+        Deque<Survey> surveys = new ArrayDeque<>();
+        Deque<CompletableFuture<Void>> copies = new ArrayDeque<>();
+        while (true) {
+            while (surveys.isEmpty() || (surveys.size() < ENTRIES_IN_FLIGHT && end + surveys.size() <= likelyEnd)) {
+                surveys.add(Survey.begin(bookies, nodes, ledgerId, end + surveys.size()));
+            }
+            Survey survey = surveys.remove();
+            Optional<Found> found = decide(ledgerId, survey);
+            if (found.isEmpty()) {
+                break;
+            }
+            copies.add(secondCopy(ledgerId, survey, found.get().entry(), confirmed));
+            if (copies.size() > ENTRIES_IN_FLIGHT) {
+                Futures.awaitTransfer(copies.remove());
+            }
+            bytes = found.get().entry().ledgerBytes();
+            end++;
+        }
+        for (CompletableFuture<Void> copy : copies) {
+            Futures.awaitTransfer(copy);
+        }
+        if (end == 0) {
+            throw new NothingStored(ledgerId, nodes);
+        }
+        // The length only tells a file that is too short, so where it is not known it is overstated.
+        return LedgerMetadataBuilder.from(ledger)
+                .withClosedState()
+                .withLastEntryId(end - 1)
+                .withLength(bytes)
+                .build();
+    }
+
+    /** Any copy's last entry shows a point up to which all is confirmed. Without one, the whole last fragment is asked for. */
+    private Optional<Found> anyLastEntry(long ledgerId, List<Integer> nodes) throws InterruptedException {
+        Survey survey = Survey.begin(bookies, nodes, ledgerId, BookieProtocol.LAST_ADD_CONFIRMED);
+        while (survey.found().isEmpty() && needsTip(survey.answers())) {
+            survey.awaitNews(LOOK_AGAIN_AFTER);
+        }
+        return survey.found();
+    }
+
+    /** A sound copy that has nothing leaves little to ask for. */
+    private static boolean needsTip(Map<Integer, Answer> answers) {
+        return answers.containsValue(Answer.PENDING) && !answers.containsValue(Answer.DENIES);
+    }
+
+    /** Returns an entry that is to be kept, or nothing if the ledger ends before it. */
+    private Optional<Found> decide(long ledgerId, Survey survey) throws IOException, InterruptedException {
+        while (true) {
+            Map<Integer, Answer> answers = survey.answers();
+            List<Vote> votes = answers.entrySet().stream()
+                    .flatMap(copy -> voteOf(copy.getKey(), ledgerId, copy.getValue(), survey.age()).stream())
+                    .toList();
+            boolean allIn = !answers.containsValue(Answer.PENDING);
+            if (answers.containsValue(Answer.HOLDS)) {
+                if (allIn || holders(answers) > 1 || !deniers(answers).isEmpty()) {
+                    return survey.found();
+                }
+            } else if (SealRule.mayEnd(votes)) {
+                return Optional.empty();
+            } else if (allIn) {
+                throw new IOException(whyUndecided(ledgerId, answers));
+            }
+            survey.awaitNews(LOOK_AGAIN_AFTER);
+        }
+    }
+
+    /** Readers will rely on the entry, so it must outlast one node. Repair makes the third copy once the ledger is closed. */
+    private CompletableFuture<Void> secondCopy(long ledgerId, Survey survey, Entry entry, long lastConfirmed) {
+        Map<Integer, Answer> answers = survey.answers();
+        if (holders(answers) > 1) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return deniers(answers).stream()
+                .map(node -> store.on(node, ledgerId, entry, lastConfirmed))
+                .reduce((one, other) -> one.exceptionallyCompose(_ -> other))
+                .orElse(CompletableFuture.completedFuture(null));
+    }
+
+    private Optional<Vote> voteOf(int node, long ledgerId, Answer answer, Duration waited) {
+        Lapse silence = new Lapse(node, Entries.NO_LEDGER_ID);
+        if (answer != Answer.PENDING && answer != Answer.UNREACHABLE) {
+            lapsesSinceNanos.invalidate(silence);
+            peers.answered(node);
+        }
+        return switch (answer) {
+            case HOLDS -> Optional.empty();
+            case DENIES -> Optional.of(Vote.DENIES);
+            case DENIES_AFTER_A_START -> Optional.of(Vote.DENIES_AFTER_A_START);
+            case FORGOTTEN -> Optional.of(Vote.GONE);
+            case UNREADABLE -> Optional.of(hasLasted(new Lapse(node, ledgerId)) ? Vote.GONE : Vote.SILENT);
+            case UNREACHABLE -> Optional.of(silent(node, hasLasted(silence)));
+            case PENDING -> {
+                peers.asked(node);
+                boolean givenUp = peers.isAvoided(node) || peers.isSlow(node) || waited.compareTo(SILENT_AFTER) > 0;
+                yield Optional.of(givenUp ? silent(node, peers.isLong(waited)) : Vote.AWAITED);
+            }
+        };
+    }
+
+    private Vote silent(int node, boolean forLong) {
+        if (!forLong) {
+            return Vote.SILENT;
+        }
+        return peers.retiring().contains(node) ? Vote.GONE : Vote.LONG_SILENT;
+    }
+
+    private boolean hasLasted(Lapse lapse) {
+        long now = System.nanoTime();
+        return peers.isLong(Duration.ofNanos(now - lapsesSinceNanos.asMap().computeIfAbsent(lapse, _ -> now)));
+    }
+
+    private static int holders(Map<Integer, Answer> answers) {
+        return Collections.frequency(answers.values(), Answer.HOLDS);
+    }
+
+    private static List<Integer> deniers(Map<Integer, Answer> answers) {
+        return answers.keySet().stream()
+                .filter(node -> answers.get(node) == Answer.DENIES || answers.get(node) == Answer.DENIES_AFTER_A_START)
+                .toList();
+    }
+
+    private static String whyUndecided(long ledgerId, Map<Integer, Answer> answers) {
+        String causes = answers.entrySet().stream()
+                .flatMap(copy -> causeOf(copy.getValue()).map(cause -> "node " + copy.getKey() + cause).stream())
+                .collect(Collectors.joining(", and "));
+        String remedy = answers.containsValue(Answer.UNREACHABLE)
+                ? "Start the nodes that are down. Retire those that are gone for good, or start them on empty disks"
+                : "Put back the disks that these nodes last ran on";
+        return "Ledger %d cannot be sealed, since %s. %s".formatted(ledgerId, causes, remedy);
+    }
+
+    private static Optional<String> causeOf(Answer answer) {
+        return switch (answer) {
+            case FORGOTTEN -> Optional.of(" has an empty or old disk");
+            case UNREADABLE -> Optional.of(" cannot read its copy");
+            case UNREACHABLE -> Optional.of(" does not answer");
+            default -> Optional.empty();
+        };
+    }
+}

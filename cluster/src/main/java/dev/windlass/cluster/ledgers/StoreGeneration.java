@@ -1,0 +1,171 @@
+package dev.windlass.cluster.ledgers;
+
+import com.google.common.primitives.Longs;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.OutOfStepException;
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.disk.Mark;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A number that a store and the catalog both keep, and raise together whenever the store has changed. So each is the other's
+ * witness, and neither can go back in time unseen.
+ *
+ * <p>A store that is behind the catalog is empty or old. It denies no entry of the ledgers that it should have had, and its number
+ * stands still until it has been refilled, so that the right disk is still current if it is put back before that. A store that is
+ * ahead does not start, since it would delete the ledgers that an old catalog does not list.
+ *
+ * <pre>
+ * generation.MARK   twice the number, and one more while the catalog's may have been raised already
+ * forgotten-NUMBER  the ids of the ledgers that the store should have had when it was found to be behind that number
+ * </pre>
+ */
+final class StoreGeneration {
+    private static final String FORGOTTEN = "forgotten-";
+
+    private final int node;
+    private final Path store;
+    private final Catalog catalog;
+    private final Mark mark;
+    private volatile long number;
+    private volatile boolean behind;
+    private volatile Set<Long> forgotten = Set.of();
+
+    /** Compares a store that has not been opened yet with what the catalog says of its node. */
+    StoreGeneration(NodeConfig config, StoreDirectory directory, Catalog catalog, Catalog.Holdings expected)
+            throws IOException {
+        this.node = config.id();
+        this.store = directory.store();
+        this.catalog = catalog;
+        number = expected.generation();
+        DurableFiles.createDirectories(store);
+        mark = new Mark(store, "generation");
+        mark.load();
+        requireNotAheadOf(number);
+        // Earlier releases left no mark, and the operator deletes one to have a store taken as it is.
+        behind = mark.exists()
+                ? (mark.get() + 1) / 2 < number || Files.exists(listOfForgotten())
+                : !expected.ledgers().isEmpty() && !directory.hasEntries();
+        if (behind && config.known().list().size() == 1) {
+            throw new OutOfStepException(whyAloneAndBehind());
+        }
+        if (behind) {
+            forgotten = readOrNoteForgotten(expected.ledgers());
+        } else {
+            deleteListsOfForgotten();
+        }
+        if (!mark.exists()) {
+            setMark(behind ? 0 : 2 * number);
+        }
+    }
+
+    boolean isBehind() {
+        return behind;
+    }
+
+    boolean hasForgotten(long ledgerId) {
+        return forgotten.contains(ledgerId);
+    }
+
+    /**
+     * Tells whether this store may take a ledger that it shares with some nodes. A ledger that lay only on stand-ins for disks
+     * that are away would be lost once those are back.
+     */
+    CompletableFuture<Boolean> mayShareWith(List<Integer> nodes) {
+        long current = number;
+        return behind
+                ? catalog.areAllRefilling(node, current, nodes).thenApply(all -> !all)
+                : CompletableFuture.completedFuture(true);
+    }
+
+    /** Fails if the voters have gone back to older metadata while this node ran. */
+    synchronized void requireCurrentCatalog() throws IOException, InterruptedException {
+        requireNotAheadOf(Futures.await(catalog.generationOf(node)));
+    }
+
+    /** Makes every earlier copy of the store, and of the catalog, an old one. */
+    synchronized void advance() throws IOException, InterruptedException {
+        if (!behind) {
+            raise();
+        }
+    }
+
+    /** Call it once the store holds all that it should. */
+    synchronized void noteRefilled() throws IOException, InterruptedException {
+        if (behind) {
+            raise();
+            forgotten = Set.of();
+            deleteListsOfForgotten();
+        }
+    }
+
+    private void raise() throws IOException, InterruptedException {
+        setMark(2 * number + 1);
+        long agreed = Futures.await(catalog.raiseGeneration(node, number));
+        requireNotAheadOf(agreed);
+        setMark(2 * agreed);
+        behind = false;
+        number = agreed;
+    }
+
+    private void setMark(long value) throws IOException {
+        mark.set(value);
+        DurableFiles.sync(store);
+    }
+
+    private void requireNotAheadOf(long inCatalog) throws OutOfStepException {
+        if (mark.get() / 2 > inCatalog) {
+            throw new OutOfStepException(
+                    ("The metadata is older than the ledgers in %s, or these are from a copy of the cluster that"
+                                    + " has run on. Nothing has been deleted. Put back the voters' latest metadata/, or this"
+                                    + " node's own ledgers/. To go on and lose what the metadata does not know, delete %s")
+                            .formatted(store, mark.file().orElseThrow()));
+        }
+    }
+
+    private String whyAloneAndBehind() {
+        return mark.file()
+                .map(file -> ("The ledgers in %s are older than the metadata. Put back the latest ledgers/. %s."
+                                + " To try these ledgers all the same, delete %s")
+                        .formatted(store, SoleCopies.REMEDY, file))
+                .orElseGet(() ->
+                        "The store in %s has lost confirmed entries: all its ledgers are missing. Is its volume mounted? %s"
+                                .formatted(store, SoleCopies.REMEDY));
+    }
+
+    /** The list is kept, since ledgers that come during the refill are not forgotten, however often the node starts. */
+    private Set<Long> readOrNoteForgotten(Set<Long> held) throws IOException {
+        if (Files.notExists(listOfForgotten())) {
+            ByteBuffer ids = ByteBuffer.allocate(held.size() * Long.BYTES);
+            ids.asLongBuffer().put(Longs.toArray(held));
+            DurableFiles.replace(listOfForgotten(), ids.array());
+        }
+        Set<Long> listed = new HashSet<>();
+        for (LongBuffer ids =
+                        ByteBuffer.wrap(Files.readAllBytes(listOfForgotten())).asLongBuffer();
+                ids.hasRemaining(); ) {
+            listed.add(ids.get());
+        }
+        return listed;
+    }
+
+    private void deleteListsOfForgotten() throws IOException {
+        for (Path file : DurableFiles.list(store)) {
+            if (file.getFileName().toString().startsWith(FORGOTTEN)) {
+                DurableFiles.deleteTree(file);
+            }
+        }
+    }
+
+    private Path listOfForgotten() {
+        return store.resolve(FORGOTTEN + number);
+    }
+}

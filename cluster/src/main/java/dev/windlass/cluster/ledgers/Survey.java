@@ -1,0 +1,96 @@
+package dev.windlass.cluster.ledgers;
+
+import dev.windlass.cluster.ledgers.Entries.Entry;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.bookkeeper.client.api.BKException.Code;
+import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.jspecify.annotations.Nullable;
+
+/** Asks every copy of a ledger for one entry, and has each refuse the ledger's writer before it answers. */
+final class Survey {
+    /** An entry, and the last one that had been confirmed when it was written. */
+    record Found(Entry entry, long lastConfirmed) {}
+
+    /** What a bookie has said. {@link GuardedBookie#readEntry} is the other side. */
+    enum Answer {
+        PENDING,
+        HOLDS,
+        DENIES,
+        DENIES_AFTER_A_START,
+        FORGOTTEN,
+        UNREADABLE,
+        UNREACHABLE;
+
+        /** Reads the code of BookKeeper's protocol. */
+        static Answer of(int code) {
+            return switch (code) {
+                case Code.OK -> HOLDS;
+                case Code.NoSuchEntryException -> DENIES;
+                case Code.NoSuchLedgerExistsException -> DENIES_AFTER_A_START;
+                case Code.UnauthorizedAccessException -> FORGOTTEN;
+                case Code.ReadException -> UNREADABLE;
+                default -> UNREACHABLE;
+            };
+        }
+    }
+
+    private final long startNanos = System.nanoTime();
+    private final Semaphore news = new Semaphore(0);
+    private final Map<Integer, Answer> answers = new TreeMap<>();
+    private @Nullable Found found;
+
+    private Survey(List<Integer> nodes) {
+        nodes.forEach(node -> answers.put(node, Answer.PENDING));
+    }
+
+    /** {@link BookieProtocol#LAST_ADD_CONFIRMED} asks for the last entry that each has. */
+    static Survey begin(BookieClient bookies, List<Integer> nodes, long ledgerId, long entryId) {
+        Survey survey = new Survey(nodes);
+        for (int node : nodes) {
+            bookies.readEntry(
+                    Peers.bookieOf(node),
+                    ledgerId,
+                    entryId,
+                    (code, _, _, stored, _) -> survey.take(node, Answer.of(code), stored),
+                    null,
+                    BookieProtocol.FLAG_DO_FENCING | BookieProtocol.FLAG_HIGH_PRIORITY,
+                    Entries.key());
+        }
+        return survey;
+    }
+
+    synchronized Map<Integer, Answer> answers() {
+        return new TreeMap<>(answers);
+    }
+
+    /** Returns the entry as the first holder sent it. */
+    synchronized Optional<Found> found() {
+        return Optional.ofNullable(found);
+    }
+
+    Duration age() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    /** Returns at the next answer, or after a while. */
+    void awaitNews(Duration longest) throws InterruptedException {
+        var _ = news.tryAcquire(longest.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private synchronized void take(int node, Answer answer, ByteBuf stored) {
+        boolean garbled = answer == Answer.HOLDS && !Entries.isIntact(stored);
+        if (answer == Answer.HOLDS && !garbled && found == null) {
+            found = new Found(Entry.copyOf(stored), Entries.lastConfirmedOf(stored));
+        }
+        answers.put(node, garbled ? Answer.UNREACHABLE : answer);
+        news.release();
+    }
+}

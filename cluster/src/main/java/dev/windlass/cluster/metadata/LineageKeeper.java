@@ -1,0 +1,76 @@
+package dev.windlass.cluster.metadata;
+
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.engine.platform.Metadata;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
+import org.slf4j.LoggerFactory;
+
+/** Adds a voter's link and beats to the {@link Lineage}. */
+public final class LineageKeeper implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final int POLLS_PER_BEAT = 50;
+
+    private final Thread thread = Thread.ofPlatform().name("lineage").daemon().unstarted(this::keep);
+    private final NodeConfig config;
+    private final Metadata metadata;
+
+    private LineageKeeper(NodeConfig config, Metadata metadata) {
+        this.config = config;
+        this.metadata = metadata;
+    }
+
+    /** Does nothing on a node that does not vote. */
+    public static LineageKeeper start(NodeConfig config, Metadata metadata) {
+        LineageKeeper keeper = new LineageKeeper(config, metadata);
+        if (config.isVoter()) {
+            keeper.thread.start();
+        }
+        return keeper;
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void keep() {
+        try {
+            long name = new SecureRandom().nextLong();
+            change(lineage -> lineage.withLink(name));
+            while (true) {
+                int electorate = electorate();
+                change(lineage -> lineage.links().isEmpty() ? lineage.withLink(name) : lineage.withBeat(electorate));
+                for (int polls = 0; polls < POLLS_PER_BEAT && electorate() == electorate; polls++) {
+                    Thread.sleep(POLL_INTERVAL);
+                }
+            }
+        } catch (InterruptedException _) {
+            // The node is stopping.
+        }
+    }
+
+    private int electorate() {
+        return config.known().list().voterChanges();
+    }
+
+    private void change(UnaryOperator<Lineage> change) throws InterruptedException {
+        while (true) {
+            try {
+                Optional<Metadata.Versioned> stored = metadata.read(Lineage.KEY).get();
+                Lineage next = change.apply(Lineage.of(stored.map(Metadata.Versioned::value)));
+                int version = stored.map(Metadata.Versioned::version).orElse(Metadata.ABSENT);
+                if (metadata.compareAndSet(Lineage.KEY, version, Lineage.FORMAT.encode(next))
+                        .get()) {
+                    return;
+                }
+            } catch (ExecutionException e) {
+                LoggerFactory.getLogger(LineageKeeper.class).debug("The lineage could not be changed yet", e);
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
+    }
+}
