@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobFailure where and why the job's own code has failed on the next window; null if it has not, or is cancelled
  * @param failures the latest ones, newest first
  * @param clusterTime the time by which the wall clock closes windows; null if the node cannot be sure
+ * @param clusterId tells the cluster from any other, also from one that is restored from its backup; null on a new node
  */
 public record Status(
         boolean ready,
@@ -31,7 +32,8 @@ public record Status(
         List<Budget> budgets,
         @Nullable String jobFailure,
         List<Failure> failures,
-        @Nullable Long clusterTime) {
+        @Nullable Long clusterTime,
+        @Nullable String clusterId) {
 
     public Status {
         budgets = Objects.requireNonNullElse(budgets, List.of());

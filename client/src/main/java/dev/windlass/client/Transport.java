@@ -11,9 +11,11 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -40,6 +42,7 @@ final class Transport implements AutoCloseable {
     private final HttpClient http;
     private final FailedNodes failed;
     private volatile boolean closing;
+    private volatile @Nullable String clusterId;
 
     Transport(Nodes nodes, ClientOptions options) {
         this.nodes = nodes;
@@ -47,6 +50,10 @@ final class Transport implements AutoCloseable {
         login = new Login(options.token(), options.tls());
         http = login.httpClient().build();
         failed = new FailedNodes(http, options.attemptTimeout());
+    }
+
+    void stayWith(String id) {
+        clusterId = id;
     }
 
     /** Returns the reply as a record. One that is cut short is asked for again. */
@@ -132,6 +139,7 @@ final class Transport implements AutoCloseable {
     private HttpResponse<InputStream> send(Call call, URI url, Duration timeout) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.target()));
         call.headers().forEach(request::header);
+        Optional.ofNullable(clusterId).ifPresent(id -> request.header("Windlass-Cluster", id));
         byte[] body = call.body();
         WatchedUpload upload = new WatchedUpload(body == null ? new byte[0] : body);
         request.method(call.method(), body == null ? BodyPublishers.noBody() : upload);

@@ -66,6 +66,14 @@ public final class WindlassClient implements AutoCloseable {
         return status;
     }
 
+    /**
+     * Has batches, holds and watermarks refused with a 412 from now on, unless the cluster has this {@link Status#clusterId}.
+     * That keeps retries out of a new cluster that takes the address.
+     */
+    public void stayWith(String clusterId) {
+        transport.stayWith(clusterId);
+    }
+
     /** Sends a batch, and returns once its verdict is durable. */
     public Verdict send(Batch batch) {
         return send(batch.call());

@@ -5,14 +5,21 @@ import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Tells the cluster what the {@link Watermark} decides: on the manual clock by closing the windows, and on the wall clock
- * by a hold that all members of the group share.
+ * by a hold that all members of the group share. Each topic has its own part of the hold that is named after the group.
  */
 final class Closer {
     private static final Duration MIN_LOOK_INTERVAL = Duration.ofMillis(100);
+
+    /** Longer than a change of coordinator takes. */
+    private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(15);
 
     // The cluster's limits on a hold.
     private static final Duration MIN_TTL = Duration.ofSeconds(5);
@@ -21,23 +28,40 @@ final class Closer {
 
     private final WindlassClient client;
     private final Topics topics;
+    private final LogProbe probe;
     private final Commits commits;
     private final Watermark watermark;
+    private final ClusterClock clock;
+    private final String groupHoldName;
     private final Hold hold;
 
     private Status cluster;
     private long lookedAtNanos = System.nanoTime();
     private long lookIntervalNanos;
+    private boolean hasHeld;
 
-    Closer(SourceSettings settings, WindlassClient client, Topics topics, Commits commits, Status cluster) {
+    /** When the first of the latest looks began that all got no sure status. */
+    private OptionalLong unsureSinceNanos = OptionalLong.empty();
+
+    /** The status must have the cluster's time. */
+    Closer(
+            SourceSettings settings,
+            WindlassClient client,
+            Topics topics,
+            LogProbe probe,
+            Commits commits,
+            Status cluster) {
         this.client = client;
         this.topics = topics;
+        this.probe = probe;
         this.commits = commits;
         this.cluster = cluster;
         watermark = new Watermark(settings);
+        clock = new ClusterClock(Objects.requireNonNull(cluster.clusterTime()));
         // With no source running, every partition lags, so the hold lasts as long as a lagging partition may.
         long ttlMillis = Math.clamp(settings.maxHold().toMillis(), MIN_TTL.toMillis(), MAX_TTL.toMillis());
-        hold = new Hold(client, holdNameOf(settings.group()), Duration.ofMillis(ttlMillis));
+        groupHoldName = holdNameOf(settings.group());
+        hold = new Hold(client, groupHoldName + "." + commits.topicId(), Duration.ofMillis(ttlMillis));
     }
 
     private static String holdNameOf(String group) {
@@ -52,8 +76,27 @@ final class Closer {
         return cluster;
     }
 
+    ClusterClock clock() {
+        return clock;
+    }
+
     boolean isFarAhead(Feed feed) {
-        return watermark.isFarAhead(feed.bookmark().time(), cluster);
+        return watermark.isFarAhead(feed.bookmark().times().firm(), cluster);
+    }
+
+    /** Tells whether the first open window waits for a partition. */
+    boolean isAwaited(Feed feed) {
+        Long firstOpen = cluster.firstOpenWindow();
+        return firstOpen != null && cluster.windowOf(timeHeldBy(feed)) <= firstOpen;
+    }
+
+    boolean hasLostCluster() {
+        return unsureSinceNanos.isPresent()
+                && System.nanoTime() - unsureSinceNanos.getAsLong() >= CLUSTER_PATIENCE.toNanos();
+    }
+
+    long timeHeldBy(Feed feed) {
+        return watermark.timeHeldBy(feed.partition());
     }
 
     /** Lets the windows close that all partitions have passed, if it is time to look. */
@@ -63,15 +106,22 @@ final class Closer {
             return;
         }
         try {
+            unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
             cluster = client.status();
+            if (cluster.clusterId() != null && !commits.clusterId().equals(cluster.clusterId())) {
+                throw commits.otherCluster();
+            }
             Long clusterFirstOpen = cluster.firstOpenWindow();
-            if (clusterFirstOpen != null) {
-                long firstOpen = firstOpenWindow(consumer, waitedNanos);
+            Long clusterTime = cluster.clusterTime();
+            if (clusterFirstOpen != null && clusterTime != null) {
+                unsureSinceNanos = OptionalLong.empty();
+                clock.set(clusterTime);
+                long firstOpen = firstOpenWindow(consumer, clusterTime, waitedNanos);
                 if (cluster.isOnManualClock() && firstOpen > clusterFirstOpen) {
                     client.advanceWatermark(cluster.startOf(firstOpen));
                 }
                 // The hold does nothing on the manual clock, but must be in place when the cluster goes live.
-                hold.keepFrom(cluster.startOf(firstOpen));
+                holdFrom(cluster.startOf(firstOpen));
             }
         } finally {
             lookedAtNanos = System.nanoTime();
@@ -83,10 +133,28 @@ final class Closer {
         lookedAtNanos = System.nanoTime();
     }
 
-    private long firstOpenWindow(Consumer<?, ?> consumer, long waitedNanos) throws InterruptedException {
+    private void holdFrom(long time) {
+        hold.keepFrom(time);
+        if (!hasHeld) {
+            // A source of release 0.3.0 leaves a hold under the group's name alone, which nobody would move on.
+            client.hold(groupHoldName, time, MIN_TTL);
+            hasHeld = true;
+        }
+    }
+
+    private List<Sighting> sightings(Consumer<?, ?> consumer) throws InterruptedException {
+        try {
+            return probe.withHiddenRecords(topics.sightings(consumer, commits));
+        } catch (RetriableException e) {
+            watermark.noteKafkaOutage();
+            throw e;
+        }
+    }
+
+    private long firstOpenWindow(Consumer<?, ?> consumer, long nowMillis, long waitedNanos)
+            throws InterruptedException {
         long start = System.nanoTime();
-        long nowMillis = System.currentTimeMillis();
-        var sightings = topics.sightings(consumer, commits);
+        List<Sighting> sightings = sightings(consumer);
         long lookNanos = System.nanoTime() - start;
         // An unreachable partition makes each look slow, and the others still need their share of the time.
         lookIntervalNanos = Math.max(MIN_LOOK_INTERVAL.toNanos(), lookNanos);

@@ -7,14 +7,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 
 /**
- * Writes bookmarks as commits of one topic, and reads them. A commit's offset and leader epoch are the bookmark's
- * position, and its metadata is a line of words:
+ * Writes bookmarks as commits of one topic and one cluster, and reads them. A commit's offset is the start of the bookmark's
+ * debt, or its position if it has none. Its metadata is a line of words:
  *
  * <pre>
+ * windlass 5 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID OFFSET EPOCH DEBT_LENGTH,[GAP:LENGTH:REASON,]... FIRM_TIME
+ *     and then as in format 4, from LEADER_EPOCH on
  * windlass 4 TOPIC_ID OFFSET LEADER_EPOCH [EPOCH:REACHED,]... TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
  *     [lost [KEY END_OFFSET END_EPOCH]...]
  * windlass 3 TOPIC_ID OFFSET TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
@@ -24,24 +27,40 @@ import org.apache.kafka.common.KafkaException;
  *
  * @param topicId tells the topic from others that have had its name
  */
-record Commits(String topic, String topicId, String group) {
+record Commits(String topic, String topicId, String group, String clusterId) {
     private static final String MARK = "windlass";
-    private static final String VERSION = "4";
+    private static final String VERSION = "5";
     private static final String LOST = "lost";
 
     OffsetAndMetadata write(Bookmark bookmark) {
+        Debt debt = bookmark.debt();
+        Position committed = debt.isEmpty() ? bookmark.position() : Position.at(debt.from());
         StringJoiner words = new StringJoiner(" ").add(MARK).add(VERSION).add(topicId);
+        words.add(committed.offset() + " " + clusterId);
+        words.add(bookmark.offset() + " " + bookmark.position().epoch());
+        words.add(wordOf(debt));
         Progress progress = bookmark.progress();
-        words.add(bookmark.offset() + " " + progress.leaderEpoch());
+        words.add(bookmark.times().firm() + " " + progress.leaderEpoch());
         words.add(progress.reached().stream()
                 .map(end -> end.epoch() + ":" + end.offset() + ",")
                 .collect(joining()));
-        words.add(bookmark.time() + " " + bookmark.lastTime());
+        words.add(bookmark.times().tip() + " " + bookmark.times().last());
         addBatches(bookmark.intents(), words);
         if (!bookmark.lost().isEmpty()) {
             addBatches(bookmark.lost(), words.add(LOST));
         }
-        return bookmark.position().with(words.toString());
+        return committed.with(words.toString());
+    }
+
+    private static String wordOf(Debt debt) {
+        StringBuilder word = new StringBuilder((debt.until() - debt.from()) + ",");
+        long offset = debt.from();
+        for (Debt.Span span : debt.rejected()) {
+            word.append(span.from() - offset).append(':').append(span.until() - span.from());
+            word.append(':').append(span.reason()).append(',');
+            offset = span.until();
+        }
+        return word.toString();
     }
 
     private static void addBatches(List<Bookmark.Intent> batches, StringJoiner words) {
@@ -55,30 +74,73 @@ record Commits(String topic, String topicId, String group) {
         if (!words.getFirst().equals(MARK) || words.size() == 1) {
             return Optional.empty();
         }
-        Position position = Position.of(commit);
+        Progress upToCommit = Progress.upTo(Position.of(commit));
         return switch (words.get(1)) {
-            case "1", "2" ->
-                Optional.of(bookmark(Progress.upTo(position), words.subList(2, words.size()), /* hasEpochs= */ false));
-            case "3", VERSION -> {
-                if (Long.parseLong(words.get(3)) != commit.offset()) {
-                    yield Optional.empty();
-                }
-                if (!words.get(2).equals(topicId)) {
-                    throw new KafkaException(
-                            "The group's offsets are from another topic named '%s', so they do not tell what has been read of this one. To read it all: %s"
-                                    .formatted(topic, resetCommand(topic, "--to-earliest")));
-                }
-                boolean isCurrent = words.get(1).equals(VERSION);
-                Progress progress = isCurrent
-                        ? new Progress(position, Integer.parseInt(words.get(4)), reached(words.get(5)))
-                        : Progress.upTo(position);
-                yield Optional.of(
-                        bookmark(progress, words.subList(isCurrent ? 6 : 4, words.size()), /* hasEpochs= */ true));
-            }
+            case "1", "2" -> Optional.of(bookmark(upToCommit, from(2, words), /* hasEpochs= */ false));
+            case "3" -> ifUnmoved(commit, words, () -> bookmark(upToCommit, from(4, words), /* hasEpochs= */ true));
+            case "4" -> ifUnmoved(commit, words, () -> bookmarkWithEpochs(Position.of(commit), from(4, words)));
+            case VERSION -> ifUnmoved(commit, words, () -> currentBookmark(commit.offset(), from(4, words)));
             default ->
                 throw new KafkaException(
                         "The group's offsets are in format " + words.get(1) + ", which needs a newer Windlass");
         };
+    }
+
+    /** Returns the failure of a source whose cluster is not the one that got the records before the group's offsets. */
+    KafkaException otherCluster() {
+        return new KafkaException(
+                ("The group's offsets tell what another cluster has got, so this one may lack the links before them. If it is restored from a backup, "
+                                + "finish the restore and read again from shortly before the end of the backup's window: %s. If it is new, use --to-earliest there, or another --group")
+                        .formatted(resetCommand(topic, "--to-datetime TIME")));
+    }
+
+    private Optional<Bookmark> ifUnmoved(OffsetAndMetadata commit, List<String> words, Supplier<Bookmark> bookmark) {
+        if (Long.parseLong(words.get(3)) != commit.offset()) {
+            return Optional.empty();
+        }
+        if (!words.get(2).equals(topicId)) {
+            throw new KafkaException(
+                    "The group's offsets are from another topic named '%s', so they do not tell what has been read of this one. To read it all: %s"
+                            .formatted(topic, resetCommand(topic, "--to-earliest")));
+        }
+        return Optional.of(bookmark.get());
+    }
+
+    private Bookmark currentBookmark(long committedOffset, List<String> words) {
+        if (!words.get(0).equals(clusterId)) {
+            throw otherCluster();
+        }
+        Position position = new Position(Long.parseLong(words.get(1)), Integer.parseInt(words.get(2)));
+        Bookmark rest = bookmarkWithEpochs(position, from(5, words));
+        return new Bookmark(
+                rest.progress(),
+                debt(committedOffset, words.get(3)),
+                rest.times().withFirm(Long.parseLong(words.get(4))),
+                rest.intents(),
+                rest.lost());
+    }
+
+    private static Debt debt(long from, String word) {
+        List<String> parts = List.of(word.split(",", -1));
+        List<Debt.Span> spans = new ArrayList<>();
+        long offset = from;
+        for (String span : parts.subList(1, parts.size() - 1)) {
+            String[] fields = span.split(":", -1);
+            long start = offset + Long.parseLong(fields[0]);
+            offset = start + Long.parseLong(fields[1]);
+            spans.add(new Debt.Span(start, offset, fields[2]));
+        }
+        Debt debt = new Debt(from, from + Long.parseLong(parts.getFirst()), spans);
+        return debt.isEmpty() ? Debt.NONE : debt;
+    }
+
+    private static Bookmark bookmarkWithEpochs(Position position, List<String> words) {
+        Progress progress = new Progress(position, Integer.parseInt(words.get(0)), reached(words.get(1)));
+        return bookmark(progress, from(2, words), /* hasEpochs= */ true);
+    }
+
+    private static List<String> from(int index, List<String> words) {
+        return words.subList(index, words.size());
     }
 
     /** Tells an operator how to move the offsets of {@code TOPIC} or {@code TOPIC:PARTITION}. */
@@ -99,8 +161,8 @@ record Commits(String topic, String topicId, String group) {
         int lostAt = words.contains(LOST) ? words.indexOf(LOST) : words.size();
         return new Bookmark(
                 progress,
-                Long.parseLong(words.get(0)),
-                Long.parseLong(words.get(1)),
+                Debt.NONE,
+                new Times(Times.UNKNOWN, Long.parseLong(words.get(0)), Long.parseLong(words.get(1))),
                 batches(words.subList(2, lostAt), hasEpochs),
                 batches(words.stream().skip(lostAt + 1L).toList(), hasEpochs));
     }

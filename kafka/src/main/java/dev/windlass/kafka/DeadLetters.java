@@ -2,14 +2,19 @@ package dev.windlass.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.client.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -30,15 +35,35 @@ final class DeadLetters implements AutoCloseable {
     /** With this much of a key, a value and a detail, a letter fits Kafka's default limits. */
     private static final int MAX_PART_BYTES = 256 << 10;
 
-    /** A record, and why it is not in the cluster. */
-    record Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail) {
+    /** The next batches wait meanwhile, and so do windows. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /**
+     * A record, and why it is not in the cluster.
+     *
+     * @param isVerdict whether the reason is the cluster's, and so does not show in the record
+     */
+    record Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail, boolean isVerdict) {
+        static Letter unreadable(ConsumerRecord<byte[], byte[]> record, IllegalArgumentException why) {
+            return new Letter(record, "invalid", String.valueOf(why.getMessage()), false);
+        }
+
+        static Letter rejected(ConsumerRecord<byte[], byte[]> record, Verdict.Rejection why) {
+            return new Letter(record, why.reason(), why.explanation(), true);
+        }
+
         String origin() {
             return record.topic() + "/" + record.partition() + "/" + record.offset();
         }
     }
 
+    /** What came of writing a batch's letters. If they are still owed, an attempt may be going on. */
+    record Posting(boolean isOwed, @Nullable Future<?> attempt) {}
+
     private final Producer<byte[], byte[]> producer;
     private final String topic;
+    private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile boolean isStalled;
 
     DeadLetters(SourceSettings settings) {
         Map<String, Object> config = new HashMap<>(settings.kafka());
@@ -46,6 +71,38 @@ final class DeadLetters implements AutoCloseable {
         config.put(ProducerConfig.ACKS_CONFIG, "all");
         producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
         topic = settings.deadLetterTopic();
+    }
+
+    /**
+     * Writes letters if Kafka takes them promptly. Once it has not, no more are tried in this way until a write has succeeded.
+     *
+     * @throws KafkaException naming a letter that Kafka refuses
+     */
+    Posting post(List<Letter> letters) throws InterruptedException {
+        if (letters.isEmpty() || isStalled) {
+            return new Posting(!letters.isEmpty(), null);
+        }
+        Future<?> attempt = inBackground(() -> {
+            write(letters);
+            return null;
+        });
+        try {
+            attempt.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            return new Posting(false, null);
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof RetriableException)) {
+                throw Parcel.failureOf(attempt);
+            }
+        } catch (java.util.concurrent.TimeoutException _) {
+            // The attempt goes on.
+        }
+        isStalled = true;
+        return new Posting(true, attempt);
+    }
+
+    /** Starts work that ends when this is closed. */
+    Future<?> inBackground(Callable<?> work) {
+        return background.submit(work);
     }
 
     /**
@@ -57,14 +114,20 @@ final class DeadLetters implements AutoCloseable {
         List<Letter> unwritten = letters;
         for (int limit = MAX_PART_BYTES; !unwritten.isEmpty(); limit /= 2) {
             unwritten = writeThoseThatFit(unwritten, limit);
+            isStalled = false;
         }
     }
 
     /** Returns the others. */
     private List<Letter> writeThoseThatFit(List<Letter> letters, int limit) throws InterruptedException {
-        List<Future<RecordMetadata>> writes = letters.stream()
-                .map(letter -> producer.send(encode(letter, limit)))
-                .toList();
+        List<Future<RecordMetadata>> writes = new ArrayList<>();
+        for (Letter letter : letters) {
+            writes.add(producer.send(encode(letter, limit)));
+            // Each further letter would wait just as long for the topic.
+            if (hasTimedOut(writes.getLast())) {
+                break;
+            }
+        }
         List<Letter> tooLarge = new ArrayList<>();
         for (int index = 0; index < letters.size(); index++) {
             Letter letter = letters.get(index);
@@ -86,6 +149,10 @@ final class DeadLetters implements AutoCloseable {
             }
         }
         return tooLarge;
+    }
+
+    private static boolean hasTimedOut(Future<?> write) {
+        return write.state() == Future.State.FAILED && write.exceptionNow() instanceof RetriableException;
     }
 
     private ProducerRecord<byte[], byte[]> encode(Letter letter, int limit) {
@@ -110,6 +177,7 @@ final class DeadLetters implements AutoCloseable {
     @Override
     public void close() {
         // Whatever is still unwritten belongs to offsets that are not committed.
+        background.shutdownNow();
         producer.close(Duration.ZERO);
     }
 }

@@ -1,11 +1,13 @@
 package dev.windlass.kafka;
 
 import dev.windlass.client.Batch;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /** One partition under one leader: its bookmark, and the records fetched from there on. */
 final class Feed {
@@ -17,17 +19,26 @@ final class Feed {
     /** The records after those of the parcels. */
     private final List<ConsumerRecord<byte[], byte[]>> loose = new ArrayList<>();
 
+    private final TopicPartition partition;
     private final LeaderLog log;
+    private final RecentTimes recentTimes = new RecentTimes();
+    private final OwedLetters owed;
     private Bookmark bookmark;
     private Position position;
     private long bytes;
     private boolean ended;
 
     /** The bookmark must be {@linkplain Bookmark#in in} the log. */
-    Feed(LeaderLog log, Bookmark bookmark) {
+    Feed(TopicPartition partition, LeaderLog log, Bookmark bookmark) {
+        this.partition = partition;
         this.log = log;
         this.bookmark = bookmark;
         position = bookmark.position();
+        owed = new OwedLetters(bookmark.debt());
+    }
+
+    int partition() {
+        return partition.partition();
     }
 
     Bookmark bookmark() {
@@ -90,7 +101,7 @@ final class Feed {
      * Decides on another batch, if there are records for one. Only a full batch joins others that are under way, since
      * the cluster must remember each key for an hour.
      */
-    void cut(boolean mayJoinOthers) {
+    void cut(boolean mayJoinOthers, long nowMillis) {
         int intents = bookmark.intents().size();
         boolean isDue = intents == 0
                 ? !loose.isEmpty()
@@ -104,7 +115,7 @@ final class Feed {
             while (!loose.get(last).leaderEpoch().equals(loose.getFirst().leaderEpoch())) {
                 last--;
             }
-            bookmark = bookmark.intending(Bookmark.Intent.until(Position.after(loose.get(last))));
+            bookmark = bookmark.intending(Bookmark.Intent.until(Position.after(loose.get(last)), nowMillis));
             pack();
         }
     }
@@ -114,8 +125,25 @@ final class Feed {
         bytes -= parcels.removeFirst().records().stream()
                 .mapToLong(Feed::bytesOf)
                 .sum();
-        bookmark = bookmark.settling(outcome.shownTimes());
+        if (outcome.posting().isOwed()) {
+            owed.add(outcome.letters(), outcome.posting().attempt());
+        }
+        Times times = bookmark.times().after(outcome.shownTimes());
+        bookmark = bookmark.settling(
+                        times.withFirm(recentTimes.add(outcome.shownTimes()).orElse(times.firm())))
+                .owing(owed.debt());
         pack();
+    }
+
+    /** Goes on writing the letters that are owed, or throws why an attempt has failed. */
+    void repay(Repayment repayment) {
+        owed.pay(debt -> repayment.start(partition, log.leaderEpoch(), debt));
+        bookmark = bookmark.owing(owed.debt());
+    }
+
+    /** Returns for how long letters have been owed without any being written. */
+    Duration lettersOverdue() {
+        return owed.overdue();
     }
 
     private void pack() {

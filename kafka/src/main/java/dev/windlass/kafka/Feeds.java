@@ -41,6 +41,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private final LogProbe probe;
     private final Topics topics;
     private final Commits commits;
+    private final Map<TopicPartition, Long> starts;
     private final Leaders leaders;
 
     /** As the callbacks have told it. Under the newer group protocol, the consumer's own set changes on another thread. */
@@ -61,7 +62,14 @@ final class Feeds implements ConsumerRebalanceListener {
 
     private final AtomicLong losses = new AtomicLong();
 
-    Feeds(Consumer<byte[], byte[]> consumer, LogProbe probe, Topics topics, Commits commits) {
+    /** {@code starts} tells where to begin partitions that have no commit, if not at their first records. */
+    Feeds(
+            Consumer<byte[], byte[]> consumer,
+            LogProbe probe,
+            Topics topics,
+            Commits commits,
+            Map<TopicPartition, Long> starts) {
+        this.starts = starts;
         this.consumer = consumer;
         this.probe = probe;
         this.topics = topics;
@@ -164,7 +172,8 @@ final class Feeds implements ConsumerRebalanceListener {
             waiting.put(
                     partition,
                     Optional.ofNullable(found.get(partition))
-                            .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset()))));
+                            .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset())))
+                            .or(() -> Optional.ofNullable(starts.get(partition)).map(Bookmark::at)));
             park(partition);
         }
     }
@@ -226,7 +235,7 @@ final class Feeds implements ConsumerRebalanceListener {
         reportLoss(partition, before, after);
         consumer.seek(partition, after.offset());
         waiting.remove(partition);
-        feeds.put(partition, new Feed(log, after));
+        feeds.put(partition, new Feed(partition, log, after));
     }
 
     private void reportLoss(TopicPartition partition, Bookmark before, Bookmark after) {

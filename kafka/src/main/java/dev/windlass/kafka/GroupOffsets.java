@@ -34,15 +34,17 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
     /**
      * Gives a new group its first offsets, for all partitions at once. If each partition got its own when first read, one
      * that is added later would lose its first records.
+     *
+     * @return the offsets that could not be committed, for whoever finds a partition without any
      */
-    void start(Commits commits) throws InterruptedException {
+    Map<TopicPartition, Long> start(Commits commits) throws InterruptedException {
         if (settings.start() instanceof OffsetSpec.EarliestSpec) {
-            return;
+            return Map.of();
         }
         try {
             if (!committed(Topics.ANSWER_PATIENCE).isEmpty()) {
                 LOG.info("Group '{}' has offsets, and goes on from those", settings.group());
-                return;
+                return Map.of();
             }
             Set<TopicPartition> partitions = partitions(Topics.ANSWER_PATIENCE);
             // A partition with no record from that time on starts at its end, which must have been read first.
@@ -54,17 +56,28 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
                 first.put(partition, commits.write(Bookmark.at(offset)));
                 byNumber.put(partition.partition(), offset);
             });
-            admin.alterConsumerGroupOffsets(settings.group(), first).all().get();
+            boolean isCommitted = commitUnlessInUse(first);
             LOG.warn(
                     "Group '{}' had no offsets. It reads no record before these, by partition: {}",
                     settings.group(),
                     byNumber);
+            return isCommitted ? Map.of() : offsets;
         } catch (ExecutionException e) {
-            // This is Kafka's answer if the group has members, so another source has started it meanwhile.
-            if (!(e.getCause() instanceof UnknownMemberIdException)) {
-                throw new KafkaException(
-                        "Cannot set the first offsets of group '" + settings.group() + "'", e.getCause());
+            throw Topics.failure("Cannot set the first offsets of group '" + settings.group() + "'", e);
+        }
+    }
+
+    /** Kafka refuses this if the group has members: a source that has just started it, or one of another topic. */
+    private boolean commitUnlessInUse(Map<TopicPartition, OffsetAndMetadata> offsets)
+            throws InterruptedException, ExecutionException {
+        try {
+            admin.alterConsumerGroupOffsets(settings.group(), offsets).all().get();
+            return true;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof UnknownMemberIdException) {
+                return false;
             }
+            throw e;
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.StaleMemberEpochException;
@@ -33,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Feeds a cluster from a Kafka topic, as one member of a consumer group.
  *
  * <p>The source commits the key and the last offset of a batch; sends it; writes its dead letters; and only then commits
- * the offset past it. Whoever takes over a partition finds the intended batches in the commit and sends exactly those
+ * the offset past it. Letters that Kafka does not take promptly become a {@link Debt}, which holds back only the offset. Whoever takes over a partition finds the intended batches in the commit and sends exactly those
  * again, so the cluster counts them once. A member that has lost a partition cannot commit, and so can never send a batch
  * that its successor does not know of.
  *
@@ -46,6 +48,8 @@ public final class KafkaSource {
 
     /** Past this many batches, a partition gets another only if it has none. */
     private static final int MAX_UNDER_WAY = 32;
+
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
     /** A conflict is a watermark call that lost a race with the switch to the wall clock. */
     private static final Set<Integer> PASSING = Set.of(WindlassException.NO_ANSWER, HttpURLConnection.HTTP_CONFLICT);
@@ -74,34 +78,97 @@ public final class KafkaSource {
      * @throws KafkaException or {@link WindlassException} for a failure that trying again cannot mend
      */
     public void run() throws InterruptedException {
-        Status cluster = client.status();
         try (Topics topics = new Topics(settings)) {
-            Commits commits = topics.prepare();
-            GroupOffsets offsets = topics.groupOffsets();
-            offsets.start(commits);
-            groupOffsets = offsets;
-            Closer closer = new Closer(settings, client, topics, commits, cluster);
-            try (Consumer<byte[], byte[]> consumer = newConsumer();
-                    LogProbe probe = new LogProbe(settings, topics, commits);
-                    DeadLetters deadLetters = new DeadLetters(settings)) {
-                Feeds feeds = new Feeds(consumer, probe, topics, commits);
-                runningFeeds = feeds;
-                consumer.subscribe(List.of(settings.topic()), feeds);
-                try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
-                    while (!stopping) {
-                        tolerating(closer, () -> {
-                            closer.look(consumer);
-                            feeds.fetch();
-                            settle(feeds);
-                            send(feeds, closer, new Delivery(client, parser, deadLetters, closer.cluster()), senders);
-                            endRound(feeds);
-                        });
-                    }
-                }
-                settle(feeds);
-                tolerating(closer, feeds::commit);
+            Optional<Start> start = Optional.empty();
+            while (start.isEmpty() && !stopping) {
+                start = tryToStart(topics);
+            }
+            if (start.isPresent()) {
+                feed(topics, start.get());
             }
         }
+    }
+
+    /** What a source must have heard from the cluster and from Kafka before it reads. */
+    private record Start(Status cluster, Commits commits, Map<TopicPartition, Long> offsets) {}
+
+    private Optional<Start> tryToStart(Topics topics) throws InterruptedException {
+        try {
+            Status cluster = client.status();
+            String clusterId = cluster.clusterId();
+            if (clusterId == null || cluster.clusterTime() == null) {
+                String cause =
+                        "It does not tell its id and its time. It is starting, has no coordinator, or is of an earlier release than this source";
+                outages.note(Dependency.CLUSTER, cause, System.nanoTime());
+            } else {
+                Commits commits = topics.prepare(clusterId);
+                Start start = new Start(cluster, commits, topics.groupOffsets().start(commits));
+                client.stayWith(clusterId);
+                return Optional.of(start);
+            }
+        } catch (KafkaException | WindlassException e) {
+            tolerate(e);
+        }
+        Thread.sleep(RETRY_PAUSE);
+        return Optional.empty();
+    }
+
+    private void feed(Topics topics, Start start) throws InterruptedException {
+        Commits commits = start.commits();
+        groupOffsets = topics.groupOffsets();
+        try (Consumer<byte[], byte[]> consumer = newConsumer();
+                LogProbe probe = new LogProbe(settings, topics, commits);
+                DeadLetters deadLetters = new DeadLetters(settings)) {
+            Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster());
+            Repayment repayment = new Repayment(settings, parser, deadLetters);
+            Feeds feeds = new Feeds(consumer, probe, topics, commits, start.offsets());
+            runningFeeds = feeds;
+            try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+                while (!stopping) {
+                    tolerating(closer, () -> {
+                        closer.look(consumer);
+                        if (!staysInGroup(consumer, feeds, closer)) {
+                            return;
+                        }
+                        feeds.fetch();
+                        settle(feeds);
+                        repay(feeds, repayment);
+                        send(feeds, closer, deadLetters, senders);
+                        endRound(feeds);
+                    });
+                }
+            }
+            if (!consumer.subscription().isEmpty()) {
+                tolerating(closer, () -> {
+                    // Only a poll tells a source that it has lost its partitions meanwhile.
+                    feeds.fetch();
+                    settle(feeds);
+                    feeds.commit();
+                });
+            }
+        } catch (WindlassException e) {
+            throw e.status() == HttpURLConnection.HTTP_PRECON_FAILED ? commits.otherCluster() : e;
+        }
+    }
+
+    /** A source that has lost the cluster leaves its partitions to the others, since windows wait for them. */
+    private boolean staysInGroup(Consumer<?, ?> consumer, Feeds feeds, Closer closer) throws InterruptedException {
+        boolean isMember = !consumer.subscription().isEmpty();
+        if (closer.hasLostCluster()) {
+            outages.note(
+                    Dependency.CLUSTER,
+                    "No node that answers is in contact with a coordinator. This source leaves its partitions to the others meanwhile",
+                    System.nanoTime());
+            if (isMember) {
+                consumer.unsubscribe();
+            }
+            Thread.sleep(RETRY_PAUSE);
+            return false;
+        }
+        if (!isMember) {
+            consumer.subscribe(List.of(settings.topic()), feeds);
+        }
+        return true;
     }
 
     private interface Step {
@@ -190,15 +257,43 @@ public final class KafkaSource {
         }
     }
 
-    private static void send(Feeds feeds, Closer closer, Delivery delivery, ExecutorService senders)
+    private void repay(Feeds feeds, Repayment repayment) {
+        for (Feed feed : feeds.all()) {
+            try {
+                feed.repay(repayment);
+            } catch (KafkaException e) {
+                tolerate(e);
+            }
+            if (feed.lettersOverdue().compareTo(Topics.ANSWER_PATIENCE) > 0) {
+                String cause = "Topic '" + settings.deadLetterTopic()
+                        + "' takes no dead letters. Links go on, and the group's offsets stay before the unwritten letters";
+                outages.note(Dependency.KAFKA, cause, System.nanoTime());
+            }
+        }
+    }
+
+    private void send(Feeds feeds, Closer closer, DeadLetters deadLetters, ExecutorService senders)
             throws InterruptedException {
         // Those that are furthest behind keep the windows open, so they get the room first.
         feeds.all().stream()
                 .filter(feed -> !closer.isFarAhead(feed))
-                .sorted(Comparator.comparingLong(feed -> feed.bookmark().time()))
-                .forEach(feed -> feed.cut(feeds.parcels() < MAX_UNDER_WAY));
+                .sorted(Comparator.comparingLong(closer::timeHeldBy))
+                .forEach(feed ->
+                        feed.cut(hasRoomFor(feed, feeds, closer), closer.clock().millis()));
         feeds.commit();
-        feeds.all().forEach(feed -> feed.parcels().forEach(parcel -> parcel.send(delivery, senders)));
+        for (Feed feed : feeds.all()) {
+            Delivery delivery = new Delivery(
+                    client, parser, deadLetters, closer.cluster(), closer.clock(), closer.timeHeldBy(feed));
+            feed.parcels().forEach(parcel -> parcel.send(delivery, senders));
+        }
+    }
+
+    /** Batches that the cluster refuses until a window closes must not take all room from those that the window waits for. */
+    private static boolean hasRoomFor(Feed feed, Feeds feeds, Closer closer) {
+        return feeds.parcels()
+                < (closer.isAwaited(feed)
+                        ? MAX_UNDER_WAY + Bookmark.MAX_INTENTS + feeds.all().size()
+                        : MAX_UNDER_WAY);
     }
 
     /** Notes a failure that will pass, and throws any other. */

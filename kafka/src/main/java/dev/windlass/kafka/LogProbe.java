@@ -1,5 +1,7 @@
 package dev.windlass.kafka;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +13,10 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -34,14 +38,49 @@ final class LogProbe implements AutoCloseable {
     LogProbe(SourceSettings settings, Topics topics, Commits commits) {
         this.topics = topics;
         this.commits = commits;
+        consumer = loneConsumer(settings, "-probe", IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    /** Returns a consumer that is in no group. The suffix goes after any client id in the settings. */
+    static Consumer<byte[], byte[]> loneConsumer(SourceSettings settings, String idSuffix, IsolationLevel isolation) {
         Map<String, Object> config = new HashMap<>(settings.kafka());
         config.keySet().removeIf(name -> name.startsWith("group."));
-        config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + "-probe");
+        config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + idSuffix);
+        config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
         config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    /**
+     * Marks the partitions that only seem to have nothing more. A leader shows consumers no record that a follower in sync
+     * lacks, for up to 45 s if that follower has failed. But it tells where its own epoch ends, and that counts all records.
+     */
+    List<Sighting> withHiddenRecords(List<Sighting> sightings) {
+        Map<Integer, Position> seemingEnds = sightings.stream()
+                .filter(sighting -> sighting.isCaughtUp() && sighting.read().hasEpoch())
+                .collect(toMap(Sighting::partition, Sighting::read));
+        Map<Node, Map<TopicPartition, Integer>> byLeader = new HashMap<>();
+        for (PartitionInfo info : consumer.partitionsFor(commits.topic(), PATIENCE)) {
+            Position end = seemingEnds.get(info.partition());
+            if (end != null) {
+                byLeader.computeIfAbsent(info.leader(), _ -> new HashMap<>())
+                        .put(new TopicPartition(info.topic(), info.partition()), end.epoch());
+            }
+        }
+        for (Map<TopicPartition, Integer> epochs : byLeader.values()) {
+            try {
+                endsOfEpochs(epochs, Topics.END_OFFSET_PATIENCE)
+                        .forEach((partition, end) -> seemingEnds.remove(partition.partition(), end));
+            } catch (RetriableException _) {
+                // A leader that does not answer may have anything.
+            }
+        }
+        return sightings.stream()
+                .map(sighting -> seemingEnds.containsKey(sighting.partition()) ? sighting.hidingRecords() : sighting)
+                .toList();
     }
 
     /**
@@ -86,22 +125,35 @@ final class LogProbe implements AutoCloseable {
         topics.requireSameTopic(commits);
     }
 
+    private Position endOfEpoch(TopicPartition partition, int epoch) {
+        Position end = endsOfEpochs(Map.of(partition, epoch), PATIENCE).get(partition);
+        if (end == null) {
+            throw leaderChanged(partition);
+        }
+        return end;
+    }
+
     /**
      * Sends Kafka's OffsetForLeaderEpoch request, for which its clients have no method. But a consumer sends it to check a
-     * position that has an epoch, and throws the answer if the position lies past it.
+     * position that has an epoch, and throws the answer if the position lies past it. Only one leader's answer is returned.
      */
-    private Position endOfEpoch(TopicPartition partition, int epoch) {
+    private Map<TopicPartition, Position> endsOfEpochs(Map<TopicPartition, Integer> epochs, Duration patience) {
         long offset = farOffset--;
-        consumer.seek(partition, new Position(offset, epoch).with(""));
-        try {
-            var _ = consumer.position(partition, PATIENCE);
-        } catch (LogTruncationException answer) {
-            OffsetAndMetadata end = answer.divergentOffsets().get(partition);
-            if (end != null && answer.offsetOutOfRangePartitions().containsValue(offset)) {
-                return Position.of(end);
+        consumer.assign(epochs.keySet());
+        epochs.forEach((partition, epoch) -> consumer.seek(partition, new Position(offset, epoch).with("")));
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        while (true) {
+            try {
+                Duration left = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+                var _ = consumer.position(epochs.keySet().iterator().next(), left);
+                return Map.of();
+            } catch (LogTruncationException answer) {
+                if (answer.offsetOutOfRangePartitions().containsValue(offset)) {
+                    return answer.divergentOffsets().entrySet().stream()
+                            .collect(toMap(Map.Entry::getKey, end -> Position.of(end.getValue())));
+                }
             }
         }
-        throw leaderChanged(partition);
     }
 
     private static RetriableException leaderChanged(TopicPartition partition) {

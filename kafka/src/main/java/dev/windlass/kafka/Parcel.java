@@ -42,9 +42,13 @@ final class Parcel {
             return Optional.of(ended.resultNow());
         }
         attempt = null;
-        Throwable cause = ended.exceptionNow();
-        failure = cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
+        failure = failureOf(ended);
         return Optional.empty();
+    }
+
+    static RuntimeException failureOf(Future<?> failed) {
+        Throwable cause = failed.exceptionNow();
+        return cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
     }
 
     /** Returns why the last attempt that ended has failed, as of the last look at the outcome. */

@@ -50,9 +50,9 @@ final class Topics implements AutoCloseable {
     /**
      * Checks that the topic exists, and creates the dead-letter topic with the brokers' defaults if it does not.
      *
-     * @return the form of this very topic's commits
+     * @return the form of this very topic's commits for a cluster
      */
-    Commits prepare() throws InterruptedException {
+    Commits prepare(String clusterId) throws InterruptedException {
         try {
             String id = idOf(settings.topic())
                     .orElseThrow(() -> new KafkaException("Kafka has no topic '" + settings.topic() + "'"));
@@ -60,10 +60,17 @@ final class Topics implements AutoCloseable {
                 create(settings.deadLetterTopic());
             }
             warnIfCompacted();
-            return new Commits(settings.topic(), id, settings.group());
+            return new Commits(settings.topic(), id, settings.group(), clusterId);
         } catch (ExecutionException e) {
-            throw new KafkaException("Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e.getCause());
+            throw failure("Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e);
         }
+    }
+
+    /** Returns a failure that is a {@link RetriableException} if its cause is. */
+    static KafkaException failure(String message, ExecutionException call) {
+        return call.getCause() instanceof RetriableException passing
+                ? new TimeoutException(message + ": " + passing.getMessage(), passing)
+                : new KafkaException(message, call.getCause());
     }
 
     /** Compaction leaves the same gaps in offsets as transactions do, so a reader cannot tell what it has missed. */
@@ -135,17 +142,17 @@ final class Topics implements AutoCloseable {
     }
 
     /**
-     * Returns where every partition stands. The ends are read after the bookmarks, so a link that was written before one
+     * Returns where every partition stands, as far as consumers can see. The ends are read after the bookmarks, so a link that was written before one
      * that is already in the cluster is never overlooked.
      */
-    List<Watermark.Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
+    List<Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
         requireSameTopic(commits);
         Set<TopicPartition> partitions = consumer.partitionsFor(settings.topic()).stream()
                 .map(info -> new TopicPartition(info.topic(), info.partition()))
                 .collect(Collectors.toSet());
         Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(partitions);
         Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
-        List<Watermark.Sighting> sightings = new ArrayList<>();
+        List<Sighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata commit = found.get(partition);
             Bookmark bookmark = commit == null
@@ -153,10 +160,14 @@ final class Topics implements AutoCloseable {
                     : commits.read(commit).orElseGet(() -> Bookmark.at(commit.offset()));
             Optional<Position> end = reachable(Objects.requireNonNull(ends.get(partition)));
             boolean sending = !bookmark.intents().isEmpty() && end.isPresent();
-            // Under another leader, the same offsets may hold other records.
             Position read = new Position(bookmark.offset(), bookmark.progress().leaderEpoch());
-            sightings.add(new Watermark.Sighting(
-                    partition.partition(), bookmark.offset(), bookmark.time(), end.equals(Optional.of(read)), sending));
+            sightings.add(new Sighting(
+                    partition.partition(),
+                    read,
+                    bookmark.times(),
+                    end.orElse(null),
+                    /* hidesRecords= */ false,
+                    sending));
         }
         return sightings;
     }

@@ -3,10 +3,8 @@ package dev.windlass.kafka;
 import dev.windlass.client.Status;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,28 +12,18 @@ import org.slf4j.LoggerFactory;
  * Decides which windows may close. It reads no clock and does no I/O.
  *
  * <p>A window closes when every partition that holds it has passed its end by the grace. A partition stops holding when it
- * is idle, or when it has kept one window waiting for the longest hold. It holds again once it has caught up. On
+ * is idle, or when it has kept one window waiting for the longest hold. It holds again once its links are in time again. On
  * the wall clock, time passes whether or not any partition shows it.
  */
 final class Watermark {
     private static final Logger LOG = LoggerFactory.getLogger(Watermark.class);
 
-    /**
-     * Where a partition stood just after a moment.
-     *
-     * @param offset that of its bookmark
-     * @param time that of its bookmark
-     * @param caughtUp whether it was seen to have nothing left to read
-     * @param sending whether it has a batch that only waits for the cluster's verdict
-     */
-    record Sighting(int partition, long offset, long time, boolean caughtUp, boolean sending) {}
-
-    private record Rest(long offset, long sinceMillis) {}
-
     private final SourceSettings settings;
-    private final Map<Integer, Rest> resting = new HashMap<>();
-    private final Set<Integer> leftBehind = new HashSet<>();
-    private List<Sighting> lastSightings = List.of();
+    private final Map<Integer, Standing> standings = new HashMap<>();
+
+    /** The time that each partition had reached when it was given up. */
+    private final Map<Integer, Long> leftBehind = new HashMap<>();
+
     private long firstOpenWindow;
     private long slowestWindow = Long.MAX_VALUE;
     private Duration held = Duration.ZERO;
@@ -48,35 +36,38 @@ final class Watermark {
     /**
      * Returns the first window that has to stay open.
      *
-     * @param nowMillis a moment before the sightings
+     * @param nowMillis the cluster's time at a moment before the sightings
      * @param waited the time since the last call, without any outage
      */
     long advance(List<Sighting> sightings, Status cluster, long nowMillis, Duration waited) {
         Long clusterFirstOpen = cluster.firstOpenWindow();
         moveTo(clusterFirstOpen == null ? 0 : clusterFirstOpen);
         boolean waitsForCluster = sightings.stream().anyMatch(sighting -> isHeldUpByCluster(sighting, cluster));
-        lastSightings = sightings;
         held = holding ? held.plus(waitsForCluster ? Duration.ZERO : waited) : Duration.ZERO;
         boolean outOfPatience = held.compareTo(settings.maxHold()) >= 0;
         boolean live = settings.live() || !cluster.isOnManualClock();
         long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
         slowestWindow = Long.MAX_VALUE;
         for (Sighting sighting : sightings) {
-            long time = live && sighting.caughtUp() ? nowMillis : Math.clamp(sighting.time(), 0, nowMillis);
-            long window = windowReached(time, cluster);
+            int partition = sighting.partition();
+            Standing standing = standingOf(partition);
+            standing.see(sighting, nowMillis, live);
+            long window = windowReached(standing.time(), cluster);
             fastest = Math.max(fastest, window);
-            boolean idle = isIdle(sighting, nowMillis) && !live;
-            if (window > firstOpenWindow || sighting.caughtUp()) {
-                leftBehind.remove(sighting.partition());
+            if (isBack(partition, cluster)) {
+                leftBehind.remove(partition);
             }
-            if (outOfPatience && !idle && window <= firstOpenWindow && leftBehind.add(sighting.partition())) {
+            if (leftBehind.containsKey(partition) || (standing.isIdle() && !live)) {
+                continue;
+            }
+            if (outOfPatience && window <= firstOpenWindow) {
+                leftBehind.put(partition, standing.time());
                 LOG.warn(
                         "Partition {} has held window {} for {} s. Its links are late until it catches up",
-                        sighting.partition(),
+                        partition,
                         firstOpenWindow,
                         held.toSeconds());
-            }
-            if (!idle && !leftBehind.contains(sighting.partition())) {
+            } else {
                 slowestWindow = Math.min(slowestWindow, window);
             }
         }
@@ -85,21 +76,43 @@ final class Watermark {
         return firstOpenWindow;
     }
 
+    /** Notes that no broker answered. */
+    void noteKafkaOutage() {
+        standings.values().forEach(Standing::noteOutage);
+    }
+
+    /** Returns the time whose window stays open until more of a partition's batches have their verdicts. */
+    long timeHeldBy(int partition) {
+        return Math.max(0, standingOf(partition).time() - settings.grace().toMillis());
+    }
+
     /** Tells whether a partition should wait for the others, so that the cluster need not keep many windows open. */
     boolean isFarAhead(long time, Status cluster) {
         return windowReached(time, cluster) - cluster.futureWindows() > Math.max(slowestWindow, firstOpenWindow);
+    }
+
+    private Standing standingOf(int partition) {
+        return standings.computeIfAbsent(partition, _ -> new Standing(settings));
     }
 
     private long windowReached(long time, Status cluster) {
         return cluster.windowOf(Math.max(time, 0) - settings.grace().toMillis());
     }
 
+    /** A busy partition may never be seen with nothing to read, so it is enough that it has moved into an open window. */
+    private boolean isBack(int partition, Status cluster) {
+        Standing standing = standingOf(partition);
+        return standing.isCaughtUp()
+                || (standing.time() > leftBehind.getOrDefault(partition, Long.MAX_VALUE)
+                        && cluster.windowOf(standing.time()) >= firstOpenWindow);
+    }
+
     /** Tells whether a partition keeps the window open only because it has had no verdict since the last call. */
     private boolean isHeldUpByCluster(Sighting sighting, Status cluster) {
-        return sighting.sending()
-                && windowReached(sighting.time(), cluster) <= firstOpenWindow
-                && !leftBehind.contains(sighting.partition())
-                && lastSightings.contains(sighting);
+        Standing standing = standingOf(sighting.partition());
+        return standing.awaitsVerdict(sighting)
+                && windowReached(standing.time(), cluster) <= firstOpenWindow
+                && !leftBehind.containsKey(sighting.partition());
     }
 
     private void moveTo(long window) {
@@ -108,15 +121,5 @@ final class Watermark {
             held = Duration.ZERO;
             holding = false;
         }
-    }
-
-    private boolean isIdle(Sighting sighting, long nowMillis) {
-        Rest rest = resting.remove(sighting.partition());
-        if (!sighting.caughtUp()) {
-            return false;
-        }
-        rest = rest != null && rest.offset() == sighting.offset() ? rest : new Rest(sighting.offset(), nowMillis);
-        resting.put(sighting.partition(), rest);
-        return nowMillis - rest.sinceMillis() >= settings.idleAfter().toMillis();
     }
 }

@@ -37,7 +37,8 @@ class BookmarkTest {
     void batchesThatComeBackTakeThePlaceOfThoseOfTheOtherLog() {
         Intent other = new Intent("other", new Position(40, 3));
 
-        Bookmark back = BOOKMARK.in(CUT).settling().intending(other).in(new LeaderLog(4, new Position(15, 1), WHOLE));
+        Bookmark back =
+                BOOKMARK.in(CUT).settling(Times.NONE).intending(other).in(new LeaderLog(4, new Position(15, 1), WHOLE));
 
         assertThat(back.intents()).containsExactly(FIRST, SECOND);
         assertThat(back.lost()).containsExactly(other);

@@ -69,9 +69,13 @@ class ChangedLogTest extends SourceFixture {
         kafka.put("group.id", topic);
         try (Topics topics = new Topics(settings(NEVER, NEVER));
                 var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
-            assertThat(topics.sightings(consumer, topics.prepare()))
+            assertThat(topics.sightings(consumer, topics.prepare(cluster.id)))
                     .filteredOn(sighting -> sighting.partition() == 0)
-                    .containsExactly(new Watermark.Sighting(0, 200, 0, false, false));
+                    .singleElement()
+                    .returns(200L, sighting -> sighting.read().offset())
+                    .returns(0L, sighting -> sighting.times().tip())
+                    .returns(false, Sighting::isCaughtUp)
+                    .returns(false, Sighting::sending);
         }
     }
 

@@ -6,22 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.windlass.kafka.Bookmark.Intent;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 class CommitsTest {
-    private final Commits commits = new Commits("links", "id", "group");
+    private static final String CLUSTER = "0f8fad5b-d9cb-469f-a165-70867728950e";
+    private static final Times OLD_TIMES = new Times(Times.UNKNOWN, 5, 6);
+    private static final long NOW = 1_800_000_000_000L;
+
+    private final Commits commits = new Commits("links", "id", "group", CLUSTER);
 
     @Test
     void aBookmarkSurvivesACommit() {
         Bookmark bookmark = Bookmark.at(3)
-                .intending(Intent.until(new Position(5, 1)))
-                .intending(Intent.until(new Position(8, 1)))
-                .settling(7, 8)
+                .intending(Intent.until(new Position(5, 1), NOW))
+                .intending(Intent.until(new Position(8, 1), NOW))
+                .settling(new Times(6, 7, 8))
                 .in(new LeaderLog(2, new Position(5, 1), List.of(new Position(5, 1), new Position(9, 2))))
                 .movedTo(new Position(6, 2))
-                .intending(Intent.until(new Position(9, 2)))
-                .intending(Intent.until(Position.at(12)));
+                .intending(Intent.until(new Position(9, 2), NOW))
+                .intending(Intent.until(Position.at(12), NOW));
 
         assertThat(commits.read(commits.write(bookmark))).contains(bookmark);
         assertThat(commits.read(commits.write(Bookmark.at(3)))).contains(Bookmark.at(3));
@@ -35,10 +41,20 @@ class CommitsTest {
         for (int more = 0; more < 2 * Progress.MAX_EPOCHS; more++) {
             progress = progress.movedTo(new Position(offset, epoch + more));
         }
-        List<Intent> batches = Collections.nCopies(Bookmark.MAX_INTENTS, Intent.until(new Position(offset, epoch)));
-        Bookmark largest = new Bookmark(progress, Bookmark.NO_TIME, Bookmark.NO_TIME, batches, batches);
+        List<Intent> batches =
+                Collections.nCopies(Bookmark.MAX_INTENTS, Intent.until(new Position(offset, epoch), NOW));
+        long far = 1_000_000_000;
+        List<Debt.Span> spans = LongStream.range(0, Debt.MAX_SPANS)
+                .mapToObj(span ->
+                        new Debt.Span(offset + (2 * span + 1) * far, offset + (2 * span + 2) * far, "unconfirmed"))
+                .toList();
+        Bookmark largest = new Bookmark(
+                progress, new Debt(offset, offset + 2 * far * spans.size(), spans), Times.NONE, batches, batches);
 
-        assertThat(commits.write(largest).metadata()).hasSizeLessThan(4_096);
+        assertThat(new Commits("links", Uuid.randomUuid().toString(), "group", CLUSTER)
+                        .write(largest)
+                        .metadata())
+                .hasSizeLessThan(4_096);
     }
 
     @Test
@@ -47,17 +63,41 @@ class CommitsTest {
         Intent second = new Intent("kafka-csv-2", Position.at(12));
 
         assertThat(commits.read(new OffsetAndMetadata(4, "windlass 1 5 6 kafka-1 9")))
-                .contains(new Bookmark(Progress.upTo(Position.at(4)), 5, 6, List.of(first), List.of()));
+                .contains(new Bookmark(Progress.upTo(Position.at(4)), Debt.NONE, OLD_TIMES, List.of(first), List.of()));
         assertThat(commits.read(new OffsetAndMetadata(4, "windlass 2 5 6 kafka-1 9 kafka-csv-2 12")))
-                .contains(new Bookmark(Progress.upTo(Position.at(4)), 5, 6, List.of(first, second), List.of()));
+                .contains(new Bookmark(
+                        Progress.upTo(Position.at(4)), Debt.NONE, OLD_TIMES, List.of(first, second), List.of()));
         Position position = new Position(4, 1);
         assertThat(commits.read(position.with("windlass 3 id 4 5 6 kafka-csv-3 9 2")))
                 .contains(new Bookmark(
                         Progress.upTo(position),
-                        5,
-                        6,
+                        Debt.NONE,
+                        OLD_TIMES,
                         List.of(new Intent("kafka-csv-3", new Position(9, 2))),
                         List.of()));
+    }
+
+    @Test
+    void theFormatOfTheThirdReleaseIsRead() {
+        Position position = new Position(4, 1);
+
+        assertThat(commits.read(position.with("windlass 4 id 4 2 1:4, 5 6 kafka-csv-3 9 2")))
+                .contains(new Bookmark(
+                        Progress.upTo(position).under(2),
+                        Debt.NONE,
+                        OLD_TIMES,
+                        List.of(new Intent("kafka-csv-3", new Position(9, 2))),
+                        List.of()));
+    }
+
+    @Test
+    void theOffsetStaysBeforeLettersThatAreOwed() {
+        Bookmark bookmark = Bookmark.at(0)
+                .movedTo(new Position(90, 1))
+                .owing(new Debt(7, 40, List.of(new Debt.Span(9, 11, "late"), new Debt.Span(39, 40, "denied"))));
+
+        assertThat(commits.write(bookmark).offset()).isEqualTo(7);
+        assertThat(commits.read(commits.write(bookmark))).contains(bookmark);
     }
 
     @Test
@@ -67,7 +107,7 @@ class CommitsTest {
 
     @Test
     void aNewerFormatIsRefused() {
-        assertThatThrownBy(() -> commits.read(new OffsetAndMetadata(4, "windlass 5 x")))
+        assertThatThrownBy(() -> commits.read(new OffsetAndMetadata(4, "windlass 6 x")))
                 .hasMessageContaining("newer");
     }
 }

@@ -171,7 +171,7 @@ class KafkaSourceTest extends SourceFixture {
         long time = System.currentTimeMillis();
         long window = time / ModelCluster.WINDOW_MILLIS;
         try (KafkaProducer<String, String> lagging = openTransactionWith(link(0, time))) {
-            start(NEVER, NEVER);
+            start(Duration.ZERO, NEVER);
             await(cluster::isHeld);
             cluster.useWallClock();
             Thread.sleep(2 * ModelCluster.WINDOW_MILLIS);
@@ -333,6 +333,120 @@ class KafkaSourceTest extends SourceFixture {
 
         await(() -> committedOffsets() == 5);
         assertThat(cluster.accepted()).containsExactlyInAnyOrder("1", "2", "3", "4");
+    }
+
+    @Test
+    void aWindowClosesThoughTheClusterHasNoRoomForLaterOnes() throws Exception {
+        cluster.isFullOfLaterWindows = true;
+        produce(0, 0, 2, 500);
+        start(Duration.ZERO, NEVER);
+        await(() -> committedOffsets() == 2);
+
+        produce(0, 2, 4, 1_500);
+
+        assertThatWindowsCloseUpTo(1, 4);
+        assertThat(cluster.accepted()).isEqualTo(ids(4));
+    }
+
+    @Test
+    void aRunFromAFastClockInAHistoryMakesNothingLate() throws Exception {
+        produce(0, 0, 10, 1_000);
+        produce(0, 10, 500, 900_000);
+        try (KafkaProducer<String, String> lagging = openTransactionWith(link(500, 2_000))) {
+            produce(1, 501, 503, 3_000);
+            produce(0, 503, 505, 3_000);
+            start(Duration.ZERO, NEVER);
+            await(() -> committedOffsets() == 502);
+
+            lagging.commitTransaction();
+        }
+
+        assertThatWindowsCloseUpTo(3, 506);
+        assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(505));
+    }
+
+    @Test
+    void liveWindowsFollowTheClustersTimeAndNotTheSources() throws Exception {
+        live = true;
+        cluster.clockLeadMillis = -Duration.ofHours(1).toMillis();
+        start(Duration.ZERO, NEVER);
+
+        await(() -> cluster.firstOpenWindow() > 0);
+
+        assertThat(cluster.firstOpenWindow() * ModelCluster.WINDOW_MILLIS)
+                .isLessThanOrEqualTo(System.currentTimeMillis() + cluster.clockLeadMillis);
+    }
+
+    @Test
+    void aSecondTopicOfAGroupHasItsOwnHoldAndItsOwnStart() throws Exception {
+        produce(0, 0, 1, 0);
+        start(NEVER, NEVER);
+        await(() -> committedOffsets() == 1);
+        topic += "-second";
+        producer.close();
+        createTopicAndProducer();
+        produce(0, 100, 105, 0);
+        from = OffsetSpec.latest();
+
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 6 && cluster.holds().size() == 2);
+        assertThat(cluster.accepted()).isEqualTo(ids(1));
+    }
+
+    @Test
+    void aCountedLinkGetsNoLateLetterOnceTheClusterHasForgottenItsKey() throws Exception {
+        produce(0, 0, 1, 0);
+        leaveUnfinished(1);
+        cluster.clockLeadMillis = Duration.ofHours(2).toMillis();
+        cluster.forgetKeys();
+        cluster.closeBefore(5);
+
+        start(NEVER, NEVER);
+
+        assertThat(deadLetters(1)).singleElement().asString().startsWith("unconfirmed");
+    }
+
+    @Test
+    void aSourceWaitsForAClusterThatIsDownAsItStarts() throws Exception {
+        cluster.isDown = true;
+        produce(0, 0, 1, 0);
+        KafkaSource source = start(NEVER, NEVER).source();
+        await(() -> !source.stats().waitingFor().isEmpty());
+
+        cluster.isDown = false;
+
+        await(() -> committedOffsets() == 1);
+    }
+
+    @Test
+    void aSourceThatHasLostTheClusterLeavesItsPartitionsUntilItIsBack() throws Exception {
+        KafkaSource source = start(NEVER, NEVER).source();
+        await(() -> source.stats().partitions() == PARTITIONS);
+
+        cluster.isDown = true;
+        produce(0, 0, 5, 0);
+        await(() -> source.stats().partitions() == 0);
+        cluster.isDown = false;
+
+        await(() -> committedOffsets() == 5);
+        assertThat(cluster.accepted()).isEqualTo(ids(5));
+    }
+
+    @Test
+    void aSourceStopsBeforeItTouchesAnotherCluster() throws Exception {
+        produce(0, 0, 2, 5_000);
+        Running first = start(Duration.ZERO, NEVER);
+        assertThatWindowsCloseUpTo(5, 2);
+
+        cluster.id = "restored";
+        cluster.closeBefore(0);
+        produce(0, 2, 4, 6_000);
+
+        assertThatItStops(first).hasMessageContainingAll("another cluster", "--reset-offsets");
+        assertThatItStops(start(Duration.ZERO, NEVER)).hasMessageContaining("another cluster");
+        assertThat(cluster.firstOpenWindow()).isZero();
+        assertThat(cluster.accepted()).isEqualTo(ids(2));
     }
 
     @Test

@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -29,12 +31,19 @@ final class ModelCluster implements AutoCloseable {
     /** Unless a test expects it, a key with another body never gets an answer, so that the test fails. */
     volatile boolean answersReusedKeys;
 
+    /** Only batches that the first open window waits for are taken. */
+    volatile boolean isFullOfLaterWindows;
+
+    volatile boolean isDown;
+    volatile long clockLeadMillis;
+    volatile String id = "first";
+
     private final HttpServer server;
     private final Map<String, Decided> decided = new HashMap<>();
     private final List<String> accepted = new ArrayList<>();
     private long firstOpenWindow;
     private boolean onWallClock;
-    private long heldWindow = Long.MAX_VALUE;
+    private final Map<String, Long> heldWindows = new HashMap<>();
 
     ModelCluster() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -53,14 +62,31 @@ final class ModelCluster implements AutoCloseable {
 
     synchronized long firstOpenWindow() {
         if (onWallClock) {
-            long present = System.currentTimeMillis() / WINDOW_MILLIS;
-            firstOpenWindow = Math.max(firstOpenWindow, Math.min(heldWindow, present));
+            long present = time() / WINDOW_MILLIS;
+            firstOpenWindow =
+                    Math.max(firstOpenWindow, heldWindows.values().stream().reduce(present, Math::min));
         }
         return firstOpenWindow;
     }
 
     synchronized boolean isHeld() {
-        return heldWindow != Long.MAX_VALUE;
+        return !heldWindows.isEmpty();
+    }
+
+    synchronized Set<String> holds() {
+        return Set.copyOf(heldWindows.keySet());
+    }
+
+    synchronized void closeBefore(long window) {
+        firstOpenWindow = window;
+    }
+
+    synchronized void forgetKeys() {
+        decided.clear();
+    }
+
+    private long time() {
+        return System.currentTimeMillis() + clockLeadMillis;
     }
 
     synchronized void useWallClock() {
@@ -69,10 +95,19 @@ final class ModelCluster implements AutoCloseable {
 
     private synchronized void handle(HttpExchange exchange) throws IOException {
         String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        String meant = exchange.getRequestHeaders().getFirst("Windlass-Cluster");
+        if (isDown || (meant != null && !meant.equals(id))) {
+            reply(exchange, isDown ? 503 : 412, Map.of());
+            return;
+        }
         switch (exchange.getRequestURI().getPath()) {
             case "/v1/links" -> {
                 if (body.matches("(?s)\"src\",\"dst\",\\d+,\"time\"\n.*")) {
                     reply(exchange, 400, Map.of("detail", "The header is in the wrong order"));
+                    return;
+                }
+                if (isFullOfLaterWindows && firstWaitingTime(exchange, body) / WINDOW_MILLIS > firstOpenWindow()) {
+                    reply(exchange, 429, Map.of());
                     return;
                 }
                 String query = exchange.getRequestURI().getQuery();
@@ -93,7 +128,12 @@ final class ModelCluster implements AutoCloseable {
             }
             case String path
             when path.startsWith("/v1/holds/") -> {
-                heldWindow = Long.parseLong(exchange.getRequestURI().getQuery().split("[=&]", -1)[1]) / WINDOW_MILLIS;
+                // The hold of the group alone is over within seconds.
+                if (path.contains(".")) {
+                    long time =
+                            Long.parseLong(exchange.getRequestURI().getQuery().split("[=&]", -1)[1]);
+                    heldWindows.merge(path, time / WINDOW_MILLIS, Math::max);
+                }
                 reply(exchange, 200, Map.of());
             }
             default ->
@@ -111,9 +151,22 @@ final class ModelCluster implements AutoCloseable {
                                 8,
                                 "first_open_window",
                                 firstOpenWindow(),
+                                "cluster_time",
+                                time(),
+                                "cluster_id",
+                                id,
                                 "nodes",
                                 List.of()));
         }
+    }
+
+    private static long firstWaitingTime(HttpExchange exchange, String body) {
+        return Stream.concat(
+                        Stream.ofNullable(exchange.getRequestHeaders().getFirst("Windlass-Holding")),
+                        body.lines().map(line -> srcAndTime(line)[1]))
+                .mapToLong(Long::parseLong)
+                .min()
+                .orElseThrow();
     }
 
     private Object decide(String body, long until) {

@@ -61,6 +61,8 @@ abstract class SourceFixture {
     final List<Running> sources = new ArrayList<>();
     final Map<String, Object> kafka = new HashMap<>();
     String topic;
+    String group;
+    boolean live;
     OffsetSpec from = OffsetSpec.earliest();
 
     record Running(KafkaSource source, FutureTask<Void> task) {
@@ -82,6 +84,7 @@ abstract class SourceFixture {
     @BeforeEach
     void createTopic(TestInfo test) throws Exception {
         topic = test.getTestMethod().orElseThrow().getName();
+        group = topic;
         kafka.put("bootstrap.servers", broker.bootstrapServers());
         kafka.putAll(groupSettings());
         cluster = new ModelCluster();
@@ -112,7 +115,7 @@ abstract class SourceFixture {
 
     SourceSettings settings(Duration idleAfter, Duration maxHold) {
         return new SourceSettings(
-                kafka, topic, topic, topic + "-rejected", from, Duration.ZERO, idleAfter, maxHold, false);
+                kafka, topic, group, topic + "-rejected", from, Duration.ZERO, idleAfter, maxHold, live);
     }
 
     Running start(Duration idleAfter, Duration maxHold) {
@@ -187,7 +190,7 @@ abstract class SourceFixture {
     }
 
     long committedOffsets() throws Exception {
-        return admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get().values().stream()
+        return admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().values().stream()
                 .mapToLong(OffsetAndMetadata::offset)
                 .sum();
     }

@@ -3,21 +3,20 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Status;
-import dev.windlass.kafka.Bookmark.Intent;
-import dev.windlass.kafka.Watermark.Sighting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.junit.jupiter.api.Test;
 
 /** Windows last 10 s, the grace is 1 s, a partition is idle after 5 s, and the longest hold is 60 s. */
 class WatermarkTest {
-    private static final Status CLUSTER =
-            new Status(true, true, null, 0L, "", "manual", 10_000, 8, List.of(), List.of(), null, List.of(), null);
+    private static final Status CLUSTER = new Status(
+            true, true, null, 0L, "", "manual", 10_000, 8, List.of(), List.of(), null, List.of(), null, null);
 
     private static final Status WALL_CLOCK =
-            new Status(true, true, null, 98L, "", "wall", 10_000, 8, List.of(), List.of(), null, List.of(), null);
+            new Status(true, true, null, 98L, "", "wall", 10_000, 8, List.of(), List.of(), null, List.of(), null, null);
 
     private Status cluster = CLUSTER;
     private Watermark watermark = watermark(false);
@@ -53,7 +52,7 @@ class WatermarkTest {
         watermark = watermark(true);
 
         assertThat(after(0, caughtUp(0, 5), lagging(1, 55))).isEqualTo(5);
-        assertThat(after(1, caughtUp(0, 5), lagging(1, 9_999))).isEqualTo(100);
+        assertThat(after(5, caughtUp(0, 5), lagging(1, 9_999))).isEqualTo(100);
     }
 
     @Test
@@ -68,21 +67,84 @@ class WatermarkTest {
 
     @Test
     void timeInWhichTheClusterGivesTheLaggardNoVerdictDoesNotCount() {
-        Sighting pushedBack = new Sighting(0, 5, 5_000, false, true);
+        Sighting pushedBack = sending(5);
 
         assertThat(after(0, pushedBack, lagging(1, 55))).isZero();
         assertThat(after(600, pushedBack, lagging(1, 55))).isZero();
-        assertThat(after(60, new Sighting(0, 6, 5_000, false, true), lagging(1, 55)))
-                .isEqualTo(5);
+        assertThat(after(60, sending(6), lagging(1, 55))).isEqualTo(5);
     }
 
     @Test
     void oneLinkFromAFastClockDoesNotMoveAPartitionsTime() {
-        assertThat(Bookmark.at(0)
-                        .intending(Intent.until(Position.at(3)))
-                        .settling(5, 900, 6)
-                        .time())
-                .isEqualTo(6);
+        assertThat(Times.NONE.after(5, 900, 6).tip()).isEqualTo(6);
+    }
+
+    @Test
+    void laterLinksTakeBackWhatAFastClockHasShown() {
+        assertThat(Times.NONE.after(5, 900, 900, 6, 7).tip()).isEqualTo(7);
+    }
+
+    @Test
+    void theFirmTimeOutlastsARunFromAFastClockAndOneOfStragglers() {
+        RecentTimes recent = new RecentTimes();
+
+        assertThat(recent.add(run(900, RecentTimes.WITNESSES - 1))).isEmpty();
+        assertThat(recent.add(run(5, RecentTimes.WITNESSES))).hasValue(5);
+        assertThat(recent.add(run(6, RecentTimes.WITNESSES))).hasValue(6);
+        assertThat(recent.add(run(0, RecentTimes.WITNESSES))).hasValue(6);
+    }
+
+    @Test
+    void theTipCountsOnlyOnceAllThatKafkaHadIsDelivered() {
+        assertThat(after(0, busy(10, 900, 50))).isZero();
+        assertThat(after(1, busy(20, 900, 50))).isZero();
+        assertThat(after(1, busy(50, 25, 60))).isZero();
+        assertThat(after(1, busy(60, 35, 70))).isEqualTo(2);
+    }
+
+    @Test
+    void aBusyPartitionHoldsAgainOnceItsLinksAreInTime() {
+        cluster = WALL_CLOCK;
+        assertThat(after(0, lagging(0, 985))).isEqualTo(98);
+        assertThat(after(60, lagging(0, 985))).isEqualTo(105);
+        assertThat(after(1, lagging(0, 1_060))).isEqualTo(105);
+
+        assertThat(after(50, lagging(0, 1_060))).isEqualTo(105);
+    }
+
+    @Test
+    void onTheWallClockAQuietPartitionIsWaitedForUntilItIsIdle() {
+        cluster = WALL_CLOCK;
+
+        assertThat(after(4, caughtUp(0, 985))).isEqualTo(99);
+        assertThat(after(1, caughtUp(0, 985))).isEqualTo(100);
+    }
+
+    @Test
+    void recordsThatWaitForAFollowerHoldTheirWindowUntilProducersHaveRecovered() {
+        cluster = WALL_CLOCK;
+        assertThat(after(8, caughtUp(0, 985))).isEqualTo(100);
+        assertThat(after(1, caughtUp(0, 985).hidingRecords())).isEqualTo(100);
+        assertThat(after(20, caughtUp(0, 985).hidingRecords())).isEqualTo(100);
+
+        assertThat(after(29, caughtUp(0, 1_055))).isEqualTo(100);
+        assertThat(after(1, caughtUp(0, 1_055))).isEqualTo(105);
+    }
+
+    @Test
+    void aNewLeaderThatHasNothingHoldsTheWindowUntilProducersHaveFoundIt() {
+        cluster = WALL_CLOCK;
+        Position end = new Position(985, 1);
+        Sighting underNewLeader = new Sighting(0, end, Times.NONE, end, false, false);
+        assertThat(after(8, caughtUp(0, 985))).isEqualTo(100);
+
+        assertThat(after(1, underNewLeader)).isEqualTo(100);
+        assertThat(after(29, underNewLeader)).isEqualTo(100);
+        assertThat(after(1, underNewLeader)).isEqualTo(103);
+    }
+
+    private static long[] run(long time, int links) {
+        return LongStream.generate(() -> time).limit(links).toArray();
     }
 
     private static Watermark watermark(boolean live) {
@@ -104,10 +166,22 @@ class WatermarkTest {
     }
 
     private static Sighting lagging(int partition, long seconds) {
-        return new Sighting(partition, seconds, 1_000 * seconds, false, false);
+        return sighting(partition, seconds, Times.NONE.withFirm(1_000 * seconds), Long.MAX_VALUE, false);
     }
 
     private static Sighting caughtUp(int partition, long seconds) {
-        return new Sighting(partition, seconds, 1_000 * seconds, true, false);
+        return sighting(partition, seconds, Times.NONE.withFirm(1_000 * seconds), seconds, false);
+    }
+
+    private static Sighting sending(long offset) {
+        return sighting(0, offset, Times.NONE.withFirm(5_000), Long.MAX_VALUE, true);
+    }
+
+    private static Sighting busy(long offset, long tipSeconds, long end) {
+        return sighting(0, offset, Times.NONE.after(run(1_000 * tipSeconds, 2)), end, false);
+    }
+
+    private static Sighting sighting(int partition, long offset, Times times, long end, boolean sending) {
+        return new Sighting(partition, new Position(offset, 0), times, new Position(end, 0), false, sending);
     }
 }

@@ -56,6 +56,7 @@ record Control(Backend backend) {
             int node,
             long time,
             @Nullable Long clusterTime,
+            @Nullable String clusterId,
             User user,
             long heapUsedBytes,
             long heapMaxBytes,
@@ -141,6 +142,7 @@ record Control(Backend backend) {
                 backend.node().id(),
                 System.currentTimeMillis(),
                 clusterTime.isPresent() ? clusterTime.getAsLong() : null,
+                SameCluster.idOf(backend).orElse(null),
                 call.user(),
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),
@@ -154,6 +156,7 @@ record Control(Backend backend) {
     }
 
     void watermark(Call call, Reply reply) {
+        SameCluster.require(call, backend);
         long time = call.jsonField("time", value -> JsonValues.time("time", value));
         backend.engine().advanceWatermark(time);
         reply.json(Map.of("time", time));

@@ -1,0 +1,23 @@
+package dev.windlass.kafka;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a partition stood just after a moment.
+ *
+ * @param read the offset up to which its records have their verdicts, with the epoch of the leader whose log that was
+ * @param end its high watermark with its leader's epoch, or null if no leader answers
+ * @param hidesRecords whether the leader may have records past that end, which it shows once its followers have them
+ * @param sending whether it has a batch that only waits for the cluster's verdict
+ */
+record Sighting(
+        int partition, Position read, Times times, @Nullable Position end, boolean hidesRecords, boolean sending) {
+    /** Under another leader, the same offsets may hold other records. */
+    boolean isCaughtUp() {
+        return read.equals(end) && !hidesRecords;
+    }
+
+    Sighting hidingRecords() {
+        return new Sighting(partition, read, times, end, true, sending);
+    }
+}

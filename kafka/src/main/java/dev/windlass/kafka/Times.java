@@ -1,0 +1,28 @@
+package dev.windlass.kafka;
+
+/**
+ * How far a partition's links have come in time.
+ *
+ * @param firm a time that so many of its latest links have reached that the unread ones need not be waited for
+ * @param tip where its very last links stand. They may come from a fast clock, so unread links can still prove it wrong.
+ * @param last the time of the last link
+ */
+record Times(long firm, long tip, long last) {
+    static final long UNKNOWN = Long.MIN_VALUE;
+    static final Times NONE = new Times(UNKNOWN, UNKNOWN, UNKNOWN);
+
+    /** It takes two links in a row to move the tip, either way. */
+    Times after(long... linkTimes) {
+        long nextTip = tip;
+        long previous = last;
+        for (long time : linkTimes) {
+            nextTip = Math.clamp(nextTip, Math.min(previous, time), Math.max(previous, time));
+            previous = time;
+        }
+        return new Times(firm, nextTip, previous);
+    }
+
+    Times withFirm(long time) {
+        return new Times(time, tip, last);
+    }
+}

@@ -1,0 +1,34 @@
+package dev.windlass.server.endpoints;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.server.support.Caller;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SameClusterTest extends ServedInMemory {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /v1/watermark | application/json | {"time": 60000}
+            """)
+    void aWriteThatNamesAnotherClusterIsRefused(String target, String type, String body) throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        backend.node().identity().bind(UUID.randomUUID(), "The test");
+        String id = node.get("/v1/status").json().get("cluster_id").asString();
+
+        post(target, type, body, UUID.randomUUID().toString()).problem(412, id);
+        assertThat(post(target, type, body, id).status()).isEqualTo(200);
+    }
+
+    private Caller.Answer post(String target, String type, String body, String clusterId) {
+        return node.send(node.request(target)
+                .header("Content-Type", type)
+                .header("Windlass-Cluster", clusterId)
+                .POST(BodyPublishers.ofString(body)));
+    }
+}
