@@ -2,9 +2,11 @@ package dev.windlass.server.links;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.Verdict;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
 
 /** The links of one request, in order: the valid ones as rows, and what is wrong with each of the others. */
 public final class Batch {
@@ -40,6 +42,7 @@ public final class Batch {
     private final LongConsumer makeRoom;
     private long coveredBytes;
     private boolean plain = true;
+    private boolean isJudgedByJob;
 
     /** {@code makeRoom} is told how much memory the batch may need in all, before it does. */
     Batch(int width, long maxBytes, LongConsumer makeRoom) {
@@ -62,8 +65,21 @@ public final class Batch {
         return rows.size() + invalid.size();
     }
 
-    /** Returns a positive hash of which links are invalid. It is stored with each verdict, so it must never change. */
+    /** Returns a hash of which links are invalid. It is stored with each verdict, so it must never change. */
     public int reading() {
+        return isJudgedByJob && !invalid.isEmpty() ? mixedReading() : polynomialReading();
+    }
+
+    /** Is below -1. Another jar may find any other set of records invalid, and the polynomial is the same for many small sets. */
+    private int mixedReading() {
+        CRC32C hash = new CRC32C();
+        ByteBuffer index = ByteBuffer.allocate(Integer.BYTES);
+        invalid.forEach(link -> hash.update(index.putInt(0, link.index()).array()));
+        return -2 - (int) (hash.getValue() % (Integer.MAX_VALUE - 1));
+    }
+
+    /** Is positive. Links keep it, since a node of 0.3.0 would refuse the retry of a batch that has any other. */
+    private int polynomialReading() {
         int hash = 0;
         for (Invalid link : invalid) {
             hash = 31 * hash + link.index() + 1;
@@ -76,13 +92,18 @@ public final class Batch {
         return switch (verdict.reading()) {
             case Verdict.NO_READING -> true;
             case Verdict.READING_OF_FIRST_RELEASES -> plain && invalid.isEmpty();
-            default -> verdict.reading() == reading();
+            default -> verdict.reading() == (verdict.reading() > 0 ? polynomialReading() : mixedReading());
         };
     }
 
     /** Notes a time in words or a field that is not read. Release 0.2.0 had other rules for both. */
     void noteNotPlain() {
         plain = false;
+    }
+
+    /** Notes that a user's job has a say in which records are valid. */
+    void noteJudgedByJob() {
+        isJudgedByJob = true;
     }
 
     /** Returns the memory that the invalid links take. */

@@ -38,6 +38,7 @@ public record RecordBodies(InputColumns input) {
         long lineBytes = (long) Character.BYTES * body.length;
         makeRoom.accept(lineBytes);
         Batch batch = new Batch(input.width(), maxBytes, bytes -> makeRoom.accept(lineBytes + bytes));
+        batch.noteJudgedByJob();
         int start = Encoding.textStart(body);
         try (BufferedReader text = new BufferedReader(new InputStreamReader(
                 new ByteArrayInputStream(body, start, body.length - start), UTF_8.newDecoder()))) {

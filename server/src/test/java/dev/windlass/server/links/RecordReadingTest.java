@@ -1,0 +1,55 @@
+package dev.windlass.server.links;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.engine.Verdict;
+import dev.windlass.server.jobs.FaultyJob;
+import dev.windlass.server.jobs.InputColumns;
+import java.util.HashSet;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RecordReadingTest {
+    private static final int ROWS = 70;
+
+    private final RecordBodies bodies = new RecordBodies(new InputColumns(JobPlan.of(new FaultyJob(), Map.of())));
+
+    @Test
+    void noTwoSmallSetsOfInvalidRecordsShareAReading() {
+        Set<Integer> readings = new HashSet<>();
+        for (int first = 0; first < ROWS; first++) {
+            for (int second = first; second < ROWS; second++) {
+                assertThat(readings.add(withInvalid(first, second).reading()))
+                        .as("rows %d and %d", first, second)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aVerdictOfThisReleaseOrTheLastCoversOnlyTheSameRecords() {
+        Batch batch = withInvalid(3, 40);
+        int ofLastRelease = 2 + 31 * 4 + 41;
+
+        assertThat(batch.isCoveredBy(verdictWith(batch.reading()))).isTrue();
+        assertThat(batch.isCoveredBy(verdictWith(ofLastRelease))).isTrue();
+        assertThat(withInvalid(4, 9).isCoveredBy(verdictWith(batch.reading()))).isFalse();
+    }
+
+    private static Verdict verdictWith(int reading) {
+        return new Verdict(0, 1, new byte[0], reading);
+    }
+
+    private Batch withInvalid(int first, int second) {
+        String body = IntStream.range(0, ROWS)
+                .mapToObj(row -> row == first || row == second ? "0,al,many" : "0,al,1")
+                .collect(Collectors.joining("\n", "time,account,amount\n", "\n"));
+        return bodies.decode(Encoding.CSV, body.getBytes(UTF_8), 1 << 20, new LongSummaryStatistics());
+    }
+}
