@@ -10,6 +10,7 @@ import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -55,6 +56,37 @@ class ListsIT {
                     .isEqualTo("ann");
             assertThat(windlass(2, "watchlists")).isEqualTo("name,size\ncase,2\n");
             assertThat(windlass(2, "account", "card:9", "--window", "0")).endsWith("card:9,ann,3\n");
+        }
+    }
+
+    @Test
+    void aListThatIsMadeAfterGoingLiveSeesTheBackfillThatIsNotPublishedYet() throws IOException {
+        try (RunningCluster running = RunningCluster.create(folder, 1, "--clock", "manual", "--window", "365d")) {
+            cluster = running;
+            cluster.ask(0, node -> node.post("/v1/job/cancel", "")).text();
+            cluster.send(0, "backfill", "mule,ann,0\n");
+            cluster.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}"))
+                    .text();
+            RunningCluster.await(
+                    "closed windows",
+                    () -> cluster.get(0, "/v1/status")
+                                    .json()
+                                    .path("first_open_window")
+                                    .asLong(0)
+                            > 0);
+
+            try (WindlassClient client = new WindlassClient(url(0))) {
+                client.watchlist("case").add(List.of("mule"));
+                cluster.ask(0, node -> node.post("/v1/job/resume", "")).text();
+                cluster.get(0, "/v1/windows/0?wait=1m").text();
+            }
+
+            Caller node = cluster.node(0);
+            try (Stream<String> lines = node.send(
+                            node.request("/v1/watchlists/case/events?window=0"), BodyHandlers.ofLines())
+                    .body()) {
+                assertThat(lines.filter(line -> !line.isEmpty()).limit(3)).anyMatch(line -> line.contains("mule"));
+            }
         }
     }
 

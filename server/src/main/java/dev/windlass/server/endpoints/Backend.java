@@ -22,6 +22,7 @@ import dev.windlass.server.lists.Attempts;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.text.Numbers;
 import dev.windlass.server.text.Times;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class Backend {
     private static final String STARTING =
             "This node is starting: it opens its data and waits for a majority of the voters";
+
+    private static final Duration FIRST_WINDOWS_WAIT = Duration.ofSeconds(3);
 
     private final NodeConfig node;
     private volatile EngineSettings settings;
@@ -192,19 +195,23 @@ public final class Backend {
     }
 
     long firstUnpublished() {
-        ClusterStatus status = status();
         OptionalLong latest = engine().latestWindow();
         if (latest.isPresent()) {
             return latest.getAsLong() + 1;
         }
-        if (status.clock() == ClockMode.MANUAL) {
+        if (settings.clock() == ClockMode.MANUAL) {
             return 0;
         }
-        Long firstOpen = status.firstOpenWindow();
-        if (firstOpen == null) {
-            throw EngineException.unavailable("This node does not know yet which window comes first");
+        // A cluster that starts on the wall clock first publishes all windows before its start, which are of no
+        // interest.
+        try {
+            engine().summary(0, FIRST_WINDOWS_WAIT);
+        } catch (EngineException e) {
+            if (e.reason() != EngineException.Reason.NO_LONGER_KEPT) {
+                throw EngineException.unavailable("This node does not know yet which window comes first");
+            }
         }
-        return firstOpen;
+        return latestWindow() + 1;
     }
 
     long latestWindow() {
