@@ -169,6 +169,32 @@ class BackupIT {
         }
     }
 
+    @Test
+    void aSmallNodeRestoresItsOwnBackupOfManyListsOfShortIds() throws IOException {
+        String list = Caller.toJson(
+                Map.of("accounts", IntStream.range(0, 10_000).boxed().toList()));
+        String lists;
+        try (RunningCluster first = createSmall("first", "--clock", "manual")) {
+            first.publish(0);
+            IntStream.range(0, 14)
+                    .forEach(name -> first.ask(0, node -> node.post("/v1/watchlists/w" + name + "/add", list))
+                            .text());
+            lists = first.get(0, "/v1/watchlists").text();
+            windlass(first, "backup", backup()).output();
+        }
+
+        try (RunningCluster second = createSmall("second", "--for-backup", backup().toString())) {
+            windlass(second, "restore", backup()).output();
+            assertThat(second.get(0, "/v1/watchlists").text()).isEqualTo(lists);
+        }
+    }
+
+    private RunningCluster createSmall(String name, String option, String value) throws IOException {
+        Path folder = Files.createDirectory(directory.resolve(name));
+        return RunningCluster.createWith(
+                Map.of("WINDLASS_JAVA_OPTS", ""), folder, 1, option, value, "--memory", "400m");
+    }
+
     private void assertThatListsAreNoLongerRestored(RunningCluster cluster) throws IOException, InterruptedException {
         BackupFolder files = new BackupFolder(backup());
         long id = files.verify(new Partitions(1, "Checked", new PrintWriter(Writer.nullWriter())))

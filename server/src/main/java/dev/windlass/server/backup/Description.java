@@ -4,6 +4,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.server.jobs.ColumnPlaces;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.lists.WatchlistIndex;
 import dev.windlass.server.text.Durations;
@@ -16,13 +17,15 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * All of a backup but its partitions' pages and its watchlists' files. The names of the components are part of the stored form.
  *
  * @param format the version of the whole backup
- * @param watchlists as many as fit in 900,000 bytes
+ * @param watchlists as many as fit in 900,000 bytes and 50,000 accounts
  * @param savedWatchlists the names of the others, each of which has a file
+ * @param columns none for a job without records, and before format 4
  */
 public record Description(
         int format,
@@ -35,8 +38,12 @@ public record Description(
         List<String> denyPrefixes,
         List<WatchlistIndex.Inline> watchlists,
         List<WatchlistIndex.Owner> watchlistOwners,
-        List<String> savedWatchlists) {
-    public static final int FORMAT = 3;
+        List<String> savedWatchlists,
+        List<ColumnPlaces.Place> columns) {
+    public static final int FORMAT = 4;
+
+    /** Format 4 adds only the columns. Without any, the commands of 0.3.0 can go on making backups. */
+    public static final int FORMAT_WITHOUT_COLUMNS = 3;
 
     /** The stored form has it once, and not again in the commit. */
     private static final String GRACE = "grace_millis";
@@ -69,6 +76,9 @@ public record Description(
                 tree.withArrayProperty("deny_prefixes");
                 tree.withArrayProperty("saved_watchlists");
             }
+            if (format < 4) {
+                tree.withArrayProperty("columns");
+            }
             tree.withObjectProperty("commit").set(GRACE, tree.required(GRACE));
             return MAPPER.treeToValue(tree, Description.class);
         } catch (JacksonException e) {
@@ -77,9 +87,21 @@ public record Description(
     }
 
     public byte[] toJson() {
-        JsonNode tree = MAPPER.valueToTree(this);
+        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(toTree());
+    }
+
+    /** A node reserves memory by the length of a request, and indenting nearly doubles that. */
+    public byte[] toCompactJson() {
+        return MAPPER.writeValueAsBytes(toTree());
+    }
+
+    private JsonNode toTree() {
+        ObjectNode tree = MAPPER.valueToTree(this);
         tree.withObjectProperty("commit").remove(GRACE);
-        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(tree);
+        if (format < 4) {
+            tree.remove("columns");
+        }
+        return tree;
     }
 
     public Head head() {

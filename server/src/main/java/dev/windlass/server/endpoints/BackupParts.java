@@ -9,6 +9,7 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Json;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.jobs.ColumnPlaces;
 import dev.windlass.server.lists.DenyList;
 import dev.windlass.server.lists.WatchlistIndex;
 import dev.windlass.server.lists.Watchlists;
@@ -45,8 +46,9 @@ record BackupParts(Backend backend) {
         WatchlistIndex watchlists =
                 hasLists ? backend.services().watchlists().withListsInside(call.room()::expect) : WatchlistIndex.EMPTY;
         DenyList.Entries denied = hasLists ? backend.services().denyList().entries() : DenyList.Entries.NONE;
+        List<ColumnPlaces.Place> columns = ColumnPlaces.of(backend.plan()).places();
         Description description = new Description(
-                Description.FORMAT,
+                columns.isEmpty() ? Description.FORMAT_WITHOUT_COLUMNS : Description.FORMAT,
                 backend.job().name(),
                 backend.job().parameters(),
                 backend.settings().grace().toMillis(),
@@ -59,8 +61,9 @@ record BackupParts(Backend backend) {
                 watchlists.inLedgers().stream()
                         .map(WatchlistIndex.InLedger::name)
                         .sorted()
-                        .toList());
-        reply.body(Json.MEDIA_TYPE).write(description.toJson());
+                        .toList(),
+                columns);
+        reply.body(Json.MEDIA_TYPE).write(description.toCompactJson());
     }
 
     void page(Call call, Reply reply) throws IOException {
@@ -154,6 +157,11 @@ record BackupParts(Backend backend) {
                 shape.state());
         requireSame(backup, "window in ms", backup.shape().windowMillis(), shape.windowMillis());
         requireSame(backup, "number of partitions", backup.shape().partitions(), shape.partitions());
+        try {
+            var _ = new ColumnPlaces(backup.columns()).followedBy(ColumnPlaces.of(backend.plan()));
+        } catch (IllegalArgumentException e) {
+            throw new Problem(409, String.valueOf(e.getMessage()));
+        }
     }
 
     private static void requireSame(Description backup, String what, Object theirs, Object ours) {

@@ -53,6 +53,9 @@ public final class Watchlists {
     private static final int LOCKS = 64;
     private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(10);
 
+    /** Short ids take five times as much in JSON as they do stored, and the smallest node must be able to read a description. */
+    private static final int MAX_ACCOUNTS_INSIDE = 50_000;
+
     /** More than one list's name, owner and ledger take in the index. */
     private static final int ENTRY_BYTES = 512;
 
@@ -161,12 +164,14 @@ public final class Watchlists {
     public WatchlistIndex withListsInside(LongConsumer room) {
         WatchlistIndex all = index.read();
         int spareBytes = Metadata.MAX_VALUE_BYTES - WatchlistIndex.FORMAT.encode(all).length;
+        int spareAccounts = MAX_ACCOUNTS_INSIDE;
         for (InLedger place : all.inLedgers()) {
             Optional<Entry> inside = read(place.name(), room)
                     .map(list -> new Entry(list.accounts().inline(list.name()), list.owner()));
             WatchlistIndex alone = inside.map(WatchlistIndex.EMPTY::with).orElse(WatchlistIndex.EMPTY);
             spareBytes -= WatchlistIndex.FORMAT.encode(alone).length;
-            if (spareBytes < 0) {
+            spareAccounts -= place.size();
+            if (spareBytes < 0 || spareAccounts < 0) {
                 break;
             }
             all = inside.isPresent() ? all.with(inside.get()) : all.without(place.name());

@@ -27,6 +27,7 @@ import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.jobs.ColumnPlaces;
 import dev.windlass.server.lists.Attempts;
 import dev.windlass.server.security.AuditOptions;
 import dev.windlass.server.security.NodeSecurity;
@@ -188,6 +189,7 @@ public final class NodeCommand implements Callable<Integer> {
         Platform platform = cluster.platform();
         EngineSettings engineSettings =
                 agree(config, settings, platform.metadata()).forEngine();
+        SettingsRegister.agreeOnColumns(platform.metadata(), ColumnPlaces.of(plan));
         backend.attach(engineSettings);
         backend.attach(new Attempts(platform.metadata()));
         if (security.isPresent()) {

@@ -1,6 +1,9 @@
 package dev.windlass.server.node;
 
 import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.wire.StoredFormat;
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.jobs.ColumnPlaces;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -14,21 +17,56 @@ import org.slf4j.LoggerFactory;
 final class SettingsRegister {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsRegister.class);
     private static final String KEY = "server.settings";
+    private static final String COLUMNS_KEY = "server.columns";
+    private static final StoredFormat<ColumnPlaces> COLUMNS =
+            new StoredFormat<>("record of the job's columns", ColumnPlaces.class, "ColumnPlaces");
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
     private SettingsRegister() {}
 
+    private interface Try<T> {
+        /** Returns nothing if another node has written first. */
+        Optional<T> make() throws ExecutionException, InterruptedException;
+    }
+
     /** Returns the settings with which the cluster was created, which are the given ones if it is new. */
     static Settings firstSettings(Metadata metadata, Settings ours) throws InterruptedException {
+        return insist(() -> {
+            Optional<Metadata.Versioned> stored = metadata.read(KEY).get();
+            if (stored.isPresent()) {
+                return Optional.of(Settings.fromJson(stored.get().value(), "The cluster's record of its settings"));
+            }
+            return metadata.compareAndSet(KEY, Metadata.ABSENT, ours.toJson()).get()
+                    ? Optional.of(ours)
+                    : Optional.empty();
+        });
+    }
+
+    /** Records where a job has its columns, unless it has moved one of an earlier job's. */
+    static void agreeOnColumns(Metadata metadata, ColumnPlaces ours) throws InterruptedException {
+        if (ours.equals(ColumnPlaces.NONE)) {
+            return;
+        }
+        var _ = insist(() -> {
+            Optional<Metadata.Versioned> stored = metadata.read(COLUMNS_KEY).get();
+            ColumnPlaces known =
+                    stored.map(found -> COLUMNS.decode(found.value())).orElse(ColumnPlaces.NONE);
+            ColumnPlaces all = CommandFailure.onBadInput(() -> known.followedBy(ours));
+            int version = stored.map(Metadata.Versioned::version).orElse(Metadata.ABSENT);
+            boolean isStored = all.equals(known)
+                    || metadata.compareAndSet(COLUMNS_KEY, version, COLUMNS.encode(all))
+                            .get();
+            return isStored ? Optional.of(all) : Optional.empty();
+        });
+    }
+
+    private static <T> T insist(Try<T> once) throws InterruptedException {
         boolean reported = false;
         while (true) {
             try {
-                Optional<Metadata.Versioned> stored = metadata.read(KEY).get();
-                if (stored.isPresent()) {
-                    return Settings.fromJson(stored.get().value(), "The cluster's record of its settings");
-                }
-                if (metadata.compareAndSet(KEY, Metadata.ABSENT, ours.toJson()).get()) {
-                    return ours;
+                Optional<T> result = once.make();
+                if (result.isPresent()) {
+                    return result.get();
                 }
             } catch (ExecutionException e) {
                 if (!reported) {

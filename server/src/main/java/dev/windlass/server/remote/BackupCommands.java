@@ -94,7 +94,7 @@ public final class BackupCommands {
             BackupFolder files = new BackupFolder(folder);
             BackupFolder.Verified backup = verify(files, err());
             Description description = backup.description();
-            byte[] json = description.toJson();
+            byte[] json = description.toCompactJson();
             cluster.beginRestore(backup.id(), json);
             // A list mostly waits for syncs, which several can share.
             partitions(8 * nodes, "Restored")

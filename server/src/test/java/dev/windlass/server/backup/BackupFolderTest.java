@@ -40,7 +40,8 @@ class BackupFolderTest {
             List.of(),
             List.of(),
             List.of(),
-            List.of("case"));
+            List.of("case"),
+            List.of());
 
     private BackupFolder folder;
 
@@ -88,8 +89,8 @@ class BackupFolderTest {
 
     @Test
     void aNewerFormatIsRefusedWhateverElseItHolds() throws IOException {
-        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 4, \"other\": true}");
-        assertThat(verify().err()).contains("has format 4, and this release of Windlass reads format 3");
+        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 5, \"other\": true}");
+        assertThat(verify().err()).contains("has format 5, and this release of Windlass reads format 4");
     }
 
     @Test

@@ -24,6 +24,12 @@ public final class FaultyJob implements Job {
         }
     }
 
+    public record Range(long low, long high) {}
+
+    public record TurnedRange(long high, long low) {}
+
+    public record RenamedRange(long low, long top) {}
+
     public record Balance(long amount) {
         public Balance {
             if (amount == -UNREADABLE) {
@@ -52,6 +58,12 @@ public final class FaultyJob implements Job {
         if (fault.equals("store")) {
             var _ = loop.state(Store.carried("added", String.class, Long.class));
         }
+        Class<?> range = switch (flow.parameter("range").orElse("")) {
+            case "turned" -> TurnedRange.class;
+            case "renamed" -> RenamedRange.class;
+            default -> Range.class;
+        };
+        var _ = loop.state(Store.carried("ranges", String.class, range));
         var total = loop.longTotal(0, Math::addExact);
         loop.entry(account -> {
             account.set(balance, new Balance(account.input().getLast()));

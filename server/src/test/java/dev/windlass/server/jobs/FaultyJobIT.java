@@ -1,8 +1,11 @@
 package dev.windlass.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.api.JobPlan;
 import dev.windlass.ports.FreePorts;
+import dev.windlass.server.backup.BackupFolder;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
@@ -11,6 +14,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +83,31 @@ class FaultyJobIT {
             assertThat(resumed.get(0, "/v1/stores/balances").rowsUnder("key,value.amount"))
                     .containsExactly("al,1");
         }
+    }
+
+    @Test
+    void aJobMayRenameAColumnButNotMoveOneInItsClusterOrItsBackup() throws IOException {
+        String moved = "'value.high' as column 2 of its store ranges, where it was stored as column 3";
+        Path backup = directory.resolve("backup");
+        RunningCluster cluster = create();
+        try (cluster) {
+            TutorialIT.send(cluster, "first", Caller.CSV, HEADER + "0,al,1");
+            cluster.publish(0);
+            Launch.start(directory, "backup", backup, "--url", "http://127.0.0.1:" + cluster.port())
+                    .output();
+        }
+
+        assertThat(Launch.start(directory, "cluster", "--data", "data", "--param", "range=turned")
+                        .failure())
+                .contains(moved);
+        try (RunningCluster renamed = cluster.resume("--param", "range=renamed")) {
+            assertThat(renamed.get(0, "/v1/job").text()).contains("value.top");
+        }
+
+        JobPlan turned = JobPlan.of(new FaultyJob(), Map.of("range", "turned"));
+        ColumnPlaces saved =
+                new ColumnPlaces(new BackupFolder(backup).describe().columns());
+        assertThatThrownBy(() -> saved.followedBy(ColumnPlaces.of(turned))).hasMessageContaining(moved);
     }
 
     @Test
