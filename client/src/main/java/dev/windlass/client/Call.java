@@ -6,6 +6,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,16 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
     /** Tells whether a window waits for this call, and so does not allow it a longer time-out. */
     boolean isUrgent() {
         return headers.containsKey("Idempotency-Key") || target.startsWith(HOLDS);
+    }
+
+    /** Returns the call as one of its attempts, so that an earlier one cannot take effect after it. A batch's key does that already. */
+    Call asAttempt(UUID id, int number) {
+        if (method.equals("GET") || headers.containsKey("Idempotency-Key")) {
+            return this;
+        }
+        Map<String, String> more = new HashMap<>(headers);
+        more.put("Windlass-Attempt", id + "/" + number);
+        return new Call(method, target, more, body, hold);
     }
 
     Call holding(Duration wait) {

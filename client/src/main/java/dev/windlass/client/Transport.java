@@ -13,6 +13,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ final class Transport implements AutoCloseable {
 
     /** 502 and 504 come from a proxy whose node is gone. */
     private static final Set<Integer> ASK_AGAIN = Set.of(OVERLOADED, 502, 503, 504);
+
+    private static final Set<Integer> FROM_PROXY = Set.of(502, 504);
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     private static final int MAX_PROBLEM_BYTES = 1 << 16;
@@ -93,6 +96,9 @@ final class Transport implements AutoCloseable {
     private <T> T exchange(Supplier<Call> attempts, BodyReader<T> reader) {
         long start = System.nanoTime();
         int timeouts = 0;
+        UUID id = UUID.randomUUID();
+        // Only an attempt that no node has answered can still be waiting somewhere.
+        int attempt = 1;
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         String refusal = null;
         Nodes.Choice choice = nodes.choose(failed, null);
@@ -106,8 +112,10 @@ final class Transport implements AutoCloseable {
             int doublings = call.isUrgent() ? 0 : Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS);
             String failure;
             try {
-                HttpResponse<InputStream> response =
-                        send(call, node.url, options.attemptTimeout().multipliedBy(1L << doublings));
+                HttpResponse<InputStream> response = send(
+                        call.asAttempt(id, attempt),
+                        node.url,
+                        options.attemptTimeout().multipliedBy(1L << doublings));
                 InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
                 failed.noteAnswer(node.url);
@@ -120,11 +128,13 @@ final class Transport implements AutoCloseable {
                     throw new WindlassException(response.statusCode(), failure, null);
                 }
                 refusal = failure;
+                attempt += FROM_PROXY.contains(response.statusCode()) ? 1 : 0;
                 // Overload is the whole cluster's, so another node would only be more of it.
                 pause = response.statusCode() == OVERLOADED ? longer(pause, retryAfter) : pause;
             } catch (IOException e) {
                 failure = describe(e, node.url);
                 failed.noteFailure(node.url, e);
+                attempt += e instanceof ConnectException ? 0 : 1;
                 timeouts += e instanceof HttpTimeoutException ? 1 : 0;
             }
             choice = nodes.choose(failed, node);

@@ -18,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A server that records each request, and gives scripted replies in turn, the last one for ever. */
 final class FakeNode implements AutoCloseable {
-    record Request(String target, String key, String body, long nanos) {}
+    record Request(String target, String key, String body, long nanos, String attempt) {}
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
 
@@ -35,7 +35,12 @@ final class FakeNode implements AutoCloseable {
         server.createContext("/", exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
-            requests.add(new Request(exchange.getRequestURI().toString(), key, body, System.nanoTime()));
+            requests.add(new Request(
+                    exchange.getRequestURI().toString(),
+                    key,
+                    body,
+                    System.nanoTime(),
+                    exchange.getRequestHeaders().getFirst("Windlass-Attempt")));
             script.get(Math.min(requests.size(), script.size()) - 1).handle(exchange);
         });
         server.createContext("/health", exchange -> {

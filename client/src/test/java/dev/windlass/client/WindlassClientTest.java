@@ -58,6 +58,23 @@ class WindlassClientTest {
     }
 
     @Test
+    void aChangeCountsTheAttemptsThatNoNodeHasAnswered() {
+        first.askAgain(503, 0).askAgain(504, 0).hang().reply(200, "{}");
+        first.healthy = true;
+
+        try (WindlassClient alone = new WindlassClient(List.of(first.url()), QUICK)) {
+            alone.watchlist("w").delete();
+            alone.watchlist("w").delete();
+        }
+
+        List<String> attempts =
+                first.requests.stream().map(FakeNode.Request::attempt).toList();
+        String id = attempts.getFirst().replace("/1", "");
+        assertThat(attempts).startsWith(id + "/1", id + "/1", id + "/2", id + "/3");
+        assertThat(attempts.getLast()).endsWith("/1").doesNotStartWith(id);
+    }
+
+    @Test
     void aPausedNodeIsPassedOverAfterOneTimeOut() {
         first.hang();
         second.reply(200, VERDICT);
