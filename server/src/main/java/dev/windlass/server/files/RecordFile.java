@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +36,8 @@ public record RecordFile(
         forEachWindowOf(_ -> consumer);
     }
 
-    /** Like {@link #forEachWindow}, for a consumer that needs the number of all records. */
-    public void forEachWindowOf(LongFunction<BiConsumer<Long, List<Rows>>> consumerOfTotal) {
+    /** Like {@link #forEachWindow}, for a consumer that needs to know about all the records first. */
+    public void forEachWindowOf(Function<SortedRows, BiConsumer<Long, List<Rows>>> consumerOfAll) {
         boolean links = input.names().containsAll(List.of("src", "dst")) && LINK_COLUMNS.containsAll(input.names());
         Header header = new Header(options, links ? List.of() : ownColumns());
         IdKinds kinds = new IdKinds(options, files.size() > 1);
@@ -47,7 +47,7 @@ public record RecordFile(
                 tally,
                 (file, layout) -> links ? linkReader(file, layout, kinds) : tableReader(layout));
         try (SortedRows records = tables.sort(files, windowLength(), kinds::check)) {
-            BiConsumer<Long, List<Rows>> consumer = consumerOfTotal.apply(records.size());
+            BiConsumer<Long, List<Rows>> consumer = consumerOfAll.apply(records);
             while (records.hasNext()) {
                 long number = records.nextWindow();
                 List<Rows> batches = new ArrayList<>();

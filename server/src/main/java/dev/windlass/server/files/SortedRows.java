@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,7 @@ public final class SortedRows implements AutoCloseable {
 
     /** Says that the links which follow are another file's. */
     void startFile() {
-        if (files.getLast().hasLinks) {
+        if (files.getLast().start != null) {
             spill();
             files.add(new Content(files.size()));
         }
@@ -78,6 +79,9 @@ public final class SortedRows implements AutoCloseable {
             }
             if (links.bytesLength(row) > 0) {
                 file.hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
+            }
+            if (file.start == null) {
+                file.start = new Start(LinkRows.time(links, row), file.hex());
             }
         }
         size += links.size();
@@ -106,7 +110,7 @@ public final class SortedRows implements AutoCloseable {
     /** Returns a 128-bit hash of the links and their order in the file, which is the same however they were spelled. */
     public String fingerprint() {
         List<Content> filled = files.stream()
-                .filter(file -> file.hasLinks)
+                .filter(file -> file.start != null)
                 .sorted(Content.ORDER)
                 .toList();
         if (filled.size() == 1) {
@@ -118,6 +122,15 @@ public final class SortedRows implements AutoCloseable {
             all.hash(file.low);
         }
         return all.hex();
+    }
+
+    /** Returns a hash of the earliest of the files' first links, which stays the same as files grow and later ones are added. */
+    public String fingerprintOfStart() {
+        return files.stream()
+                .flatMap(file -> Stream.ofNullable(file.start))
+                .min(Comparator.comparingLong(Start::time).thenComparing(Start::hash))
+                .map(Start::hash)
+                .orElse("");
     }
 
     public boolean hasNext() {
@@ -203,6 +216,8 @@ public final class SortedRows implements AutoCloseable {
         spool.close();
     }
 
+    private record Start(long time, String hash) {}
+
     /** A hash of one file's links. */
     private static final class Content {
         static final Comparator<Content> ORDER = Comparator.<Content>comparingLong(file -> file.high)
@@ -210,7 +225,10 @@ public final class SortedRows implements AutoCloseable {
                 .thenComparingInt(file -> file.number);
 
         final int number;
-        boolean hasLinks;
+
+        @Nullable
+        Start start;
+
         long high;
         long low;
 
@@ -219,7 +237,6 @@ public final class SortedRows implements AutoCloseable {
         }
 
         void hash(long value) {
-            hasLinks = true;
             low = Keys.mix(low + 1) ^ value;
             high = Keys.mix(high + low);
         }

@@ -1,5 +1,7 @@
 package dev.windlass.server.remote;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
 import dev.windlass.components.link.LinkEnd;
@@ -8,6 +10,7 @@ import dev.windlass.server.files.FileLinks;
 import dev.windlass.server.files.SortedRows;
 import dev.windlass.server.text.LinksCsv;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 
 /**
  * Cuts a file's links into batches. The cuts and the keys depend only on the links and the windows' length, never on
@@ -26,6 +29,18 @@ final class FileBatches {
     record Cut(String key, Rows links, long firstWindow, long lastWindow) {
         Batch encode() {
             return links.hasBytes() ? Batch.ofCsv(key, csv(links)) : Batch.ofIntegers(key, triples(links));
+        }
+
+        /** Returns some of the links, under a key that follows from this one and from which they are. */
+        Cut only(List<Integer> rows) {
+            Rows some = new Rows(FileLinks.WIDTH, rows.size());
+            HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
+            for (int row : rows) {
+                some.addCopy(links, row);
+                hash.putInt(row);
+            }
+            return new Cut(
+                    key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong()), some, firstWindow, lastWindow);
         }
     }
 

@@ -44,6 +44,9 @@ public final class IngestCommand extends RemoteCommand {
             description = "How long to retry a batch. Default: 10m.")
     private Duration patience;
 
+    @Option(names = "--as-new", description = "Count a job's records even if a file that starts alike was sent before.")
+    private boolean asNew;
+
     @Mixin
     private FileOptions options;
 
@@ -51,8 +54,13 @@ public final class IngestCommand extends RemoteCommand {
     int run(WindlassClient impatient) throws InterruptedException {
         Duration window = Duration.ofMillis(impatient.status().windowMs());
         JobClient.Description job = impatient.job().describe();
+        if (asNew && job.takesLinks()) {
+            throw new CommandFailure("--as-new is for a job's records, and this cluster takes links");
+        }
         Tally tally = new Tally(err());
         try (WindlassClient client = connect(patience)) {
+            // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
+            client.status();
             OptionalLong lastWindow =
                     job.takesLinks() ? sendLinks(client, window, tally) : sendRecords(client, window, job, tally);
             Status cluster = statusOnceReady(client, tally);
@@ -100,7 +108,7 @@ public final class IngestCommand extends RemoteCommand {
             throws InterruptedException {
         RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
         Status cluster = statusOnceReady(client, tally);
-        return new RecordIngest(client, cluster, horizonOn(cluster), records).run();
+        return new RecordIngest(client, cluster, horizonOn(cluster), records, asNew).run();
     }
 
     private Horizon horizonOn(Status cluster) {

@@ -12,7 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +31,17 @@ final class Pipeline implements AutoCloseable {
     /** Well within the year by which a watermark may pass the latest accepted link. */
     private static final Duration MAX_STEP_INTO_FUTURE = Duration.ofDays(180);
 
+    interface Sender {
+        /**
+         * Sends a batch, on another thread. The times are null on the wall clock.
+         *
+         * @param from the start of the window that stays open until the verdict is there
+         * @param until the time until which to have the batch accepted, or a sparse file would need a round trip for every
+         *     few windows
+         */
+        Verdict send(@Nullable Long from, @Nullable Long until);
+    }
+
     private record UnderWay(long firstWindow, Future<Verdict> verdict, Consumer<Verdict> settle) {}
 
     private final WindlassClient client;
@@ -39,6 +50,7 @@ final class Pipeline implements AutoCloseable {
     private final LongSupplier lastToAccept;
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
     private final ExecutorService senders = Executors.newCachedThreadPool();
+    private final Pace pace = new Pace(MAX_UNDER_WAY);
     private CompletableFuture<?> watermarkCalls = CompletableFuture.completedFuture(null);
     private volatile long firstOpenWindow;
     private long sentUntil;
@@ -66,12 +78,9 @@ final class Pipeline implements AutoCloseable {
     /**
      * Starts sending a batch, once few enough are under way.
      *
-     * @param send runs on another thread. On the manual clock it gets a time until which to have the batch accepted, or a
-     *     sparse file would need a round trip for every few windows.
      * @param settle gets the verdict on the caller's thread, in the order of the batches
      */
-    void add(long firstWindow, long lastWindow, Function<@Nullable Long, Verdict> send, Consumer<Verdict> settle)
-            throws InterruptedException {
+    void add(long firstWindow, long lastWindow, Sender sender, Consumer<Verdict> settle) throws InterruptedException {
         long start = cluster.startOf(Math.min(firstWindow, lastToClose.getAsLong()));
         boolean leaps = cluster.isOnManualClock()
                 && start > System.currentTimeMillis()
@@ -79,19 +88,28 @@ final class Pipeline implements AutoCloseable {
         // The watermark can follow a leap only once its links are accepted. Later batches would take their room
         // meanwhile.
         long openFrom = leaps ? cluster.windowOf(sentUntil) : firstWindow;
-        followVerdicts(MAX_UNDER_WAY - 1, openFrom);
+        followVerdicts(() -> pace.allowed() - 1, openFrom);
         long end = endOf(cluster, Math.min(lastWindow, lastToAccept.getAsLong()));
         Long until = cluster.isOnManualClock() ? end : null;
-        underWay.add(new UnderWay(openFrom, senders.submit(() -> send.apply(until)), settle));
+        Long from = cluster.isOnManualClock() ? cluster.startOf(Math.min(openFrom, lastToClose.getAsLong())) : null;
+        underWay.add(new UnderWay(openFrom, senders.submit(() -> timed(sender, from, until)), settle));
         sentUntil = Math.max(sentUntil, end);
         if (leaps) {
-            followVerdicts(0, firstWindow);
+            followVerdicts(() -> 0, firstWindow);
         }
+    }
+
+    private Verdict timed(Sender sender, @Nullable Long from, @Nullable Long until) {
+        int allowed = pace.allowed();
+        long start = System.nanoTime();
+        Verdict verdict = sender.send(from, until);
+        pace.note(Duration.ofNanos(System.nanoTime() - start), allowed);
+        return verdict;
     }
 
     /** Waits for all verdicts, and closes the windows before the given one. */
     void finish(long lastWindow) throws InterruptedException {
-        followVerdicts(0, lastWindow);
+        followVerdicts(() -> 0, lastWindow);
         resultOf(watermarkCalls);
     }
 
@@ -101,11 +119,11 @@ final class Pipeline implements AutoCloseable {
     }
 
     /** Takes verdicts until few enough batches are under way, and keeps the watermark just behind them. */
-    private void followVerdicts(int maxUnderWay, long firstUnsentWindow) throws InterruptedException {
+    private void followVerdicts(IntSupplier maxUnderWay, long firstUnsentWindow) throws InterruptedException {
         while (!underWay.isEmpty()) {
             UnderWay oldest = underWay.getFirst();
             openFrom(oldest.firstWindow());
-            if (underWay.size() <= maxUnderWay && !oldest.verdict().isDone()) {
+            if (underWay.size() <= maxUnderWay.getAsInt() && !oldest.verdict().isDone()) {
                 return;
             }
             oldest.settle().accept(resultOf(underWay.removeFirst().verdict()));

@@ -2,7 +2,6 @@ package dev.windlass.server.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Status;
@@ -14,11 +13,12 @@ import java.io.StringWriter;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the records of any job through a {@link Pipeline}. Batches and their keys depend only on the records and the
- * windows' length, so a second run sends the very same, and the cluster knows which it has.
+ * Sends the records of any job through a {@link Pipeline}. Batches and their keys depend only on the records, their
+ * source and the windows' length, so a second run sends the very same, and the cluster knows which it has.
  */
 public final class RecordUpload implements AutoCloseable {
     /** As text, rows take at most about three times as much, which stays well under a request's 16 MiB. */
@@ -31,6 +31,8 @@ public final class RecordUpload implements AutoCloseable {
     private final BiConsumer<String, Verdict.Rejection> onRejection;
     private final Pipeline pipeline;
     private Rows batch;
+    private RecordSource source = RecordSource.THE_ONLY;
+    private boolean isSourceKnown;
     private long batches;
     private long firstWindowOfBatch;
     private int windowsInBatch;
@@ -55,6 +57,11 @@ public final class RecordUpload implements AutoCloseable {
         this.onRejection = onRejection;
         this.pipeline = pipeline;
         this.batch = new Rows(input.width());
+    }
+
+    /** Names the source, before any records are added. */
+    void takeFrom(RecordSource records) {
+        source = records;
     }
 
     /** Takes the next window that has records. */
@@ -102,12 +109,17 @@ public final class RecordUpload implements AutoCloseable {
         batch = new Rows(input.width());
         try {
             pipeline.add(
-                    firstWindowOfBatch,
-                    lastWindow.orElseThrow(),
-                    until -> send(number, full, until),
-                    verdict -> verdict.rejected()
-                            .forEach(rejection ->
-                                    onRejection.accept(describe(input, full, rejection.index()), rejection)));
+                    firstWindowOfBatch, lastWindow.orElseThrow(), (_, until) -> send(number, full, until), verdict -> {
+                        isSourceKnown |= verdict.accepted() > 0;
+                        verdict.rejected()
+                                .forEach(rejection ->
+                                        onRejection.accept(describe(input, full, rejection.index()), rejection));
+                    });
+            // Another source's keys may have expired up to its first open window. Only a batch there shows that it was
+            // sent.
+            if (!isSourceKnown) {
+                pipeline.finish(firstWindowOfBatch);
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CommandFailure("interrupted", e);
@@ -117,13 +129,15 @@ public final class RecordUpload implements AutoCloseable {
     private Verdict send(long number, Rows rows, @Nullable Long until) {
         StringWriter text = new StringWriter(BATCH_BYTES);
         CsvWriter csv = CsvWriter.builder().bufferSize(0).build(text);
-        csv.writeRecord(input.names());
+        csv.writeRecord(followedBy(input.names(), source.mark()));
         for (int row = 0; row < rows.size(); row++) {
-            csv.writeRecord(input.texts(rows, row));
+            csv.writeRecord(followedBy(input.texts(rows, row), ""));
         }
         byte[] body = text.toString().getBytes(UTF_8);
-        String key =
-                "records-" + number + "-" + Long.toHexString(Hashing.xxh3_64().hashBytesToLong(body));
-        return client.job().send(key, body, until);
+        return client.job().send(source.keys() + "-" + number, body, until);
+    }
+
+    private static List<String> followedBy(List<String> values, String last) {
+        return Stream.concat(values.stream(), Stream.of(last)).toList();
     }
 }

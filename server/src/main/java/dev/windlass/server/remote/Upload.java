@@ -32,17 +32,21 @@ final class Upload {
     /** Returns the last window that the file may close, which is left open. */
     OptionalLong run() throws InterruptedException {
         FileBatches batches = new FileBatches(links, horizon);
+        Rejudging sender = new Rejudging(client, cluster);
         try (Pipeline pipeline = new Pipeline(client, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();
                 pipeline.add(
                         cut.firstWindow(),
                         cut.lastWindow(),
-                        until -> client.send(
-                                (until == null ? cut.encode() : cut.encode().acceptedUntil(until)).countingDenied()),
+                        (from, until) -> sender.send(cut, from, until),
                         verdict -> settle(cut.links(), verdict));
             }
             pipeline.finish(horizon.lastToClose().orElse(0));
+        }
+        if (sender.listIsHidden()) {
+            tally.say(
+                    "If this file was sent before, its denials may be that run's. To check them needs the role read.");
         }
         return horizon.lastToClose();
     }
