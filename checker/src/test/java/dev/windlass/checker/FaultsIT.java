@@ -47,9 +47,7 @@ class FaultsIT {
                 "--port=" + FreePorts.forNodes(6),
                 "--window=2s",
                 "--rate=1000",
-                "--min-windows=10",
-                // How many links a starved machine delivers within the grace is a matter of speed.
-                "--max-late-share=1"));
+                "--min-windows=10"));
         arguments.addAll(List.of(options));
 
         int exitCode =

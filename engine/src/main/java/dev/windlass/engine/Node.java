@@ -82,12 +82,21 @@ public final class Node implements Engine {
 
     @Override
     public Verdict submit(Submission submission) {
+        requireFit(submission);
+        return gateway.submit(submission);
+    }
+
+    @Override
+    public BatchArrival expectBatch() {
+        return gateway.expect(this::requireFit);
+    }
+
+    private void requireFit(Submission submission) {
         Rows records = submission.records();
         if (records.width() != context.catalog().job().inputWidth() || records.encodedBytes() > Submission.MAX_BYTES) {
             throw new IllegalArgumentException("The job cannot take " + records.encodedBytes() + " bytes in rows of "
                     + records.width() + " fields");
         }
-        return gateway.submit(submission);
     }
 
     @Override

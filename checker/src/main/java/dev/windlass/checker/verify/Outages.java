@@ -27,8 +27,13 @@ final class Outages {
     /** A request may take this long with nothing wrong, so one that is sent this shortly before its window is due may miss it. */
     private static final long ORDINARY_CALL_US = 500_000;
 
-    /** The cluster publishes a window 90 s after its end, outages apart, and closes it somewhat earlier. */
-    private static final long BOUND_US = 80_000_000;
+    /** A call that took longer has met a fault or a refusal, and is owed its window if its first byte could arrive in time. */
+    private static final long DELAYED_CALL_US = 1_000_000;
+
+    private static final long FIRST_BYTE_US = 50_000;
+
+    /** The cluster waits this long from a window's end, outages apart, so as to publish it within 90 s. */
+    private static final long BOUND_US = 85_000_000;
 
     private final Run run;
     private final long clockErrorUs;
@@ -76,7 +81,8 @@ final class Outages {
     private boolean waitedPast(long dueUs, long madeUs, Call call) {
         long earliestDueUs = dueUs - clockErrorUs;
         long sentUs = delayedUntilUs(madeUs) > madeUs ? madeUs : call.startUs();
-        if (sentUs >= earliestDueUs - ORDINARY_CALL_US || call.endUs() <= earliestDueUs) {
+        long marginUs = call.endUs() - call.startUs() > DELAYED_CALL_US ? FIRST_BYTE_US : ORDINARY_CALL_US;
+        if (sentUs >= earliestDueUs - marginUs || call.endUs() <= earliestDueUs) {
             return false;
         }
         long endUs = dueUs - run.traffic().graceMs() * 1000;
@@ -84,7 +90,7 @@ final class Outages {
                 .mapToLong(outage ->
                         Math.max(0, Math.min(outage.getValue(), call.endUs()) - Math.max(outage.getKey(), endUs)))
                 .sum();
-        return call.endUs() - endUs - downUs < BOUND_US;
+        return call.endUs() - endUs - downUs < BOUND_US - clockErrorUs;
     }
 
     /** Returns when the last of the delayed requests ended that were sent by a time. A new batch may be queued behind those. */

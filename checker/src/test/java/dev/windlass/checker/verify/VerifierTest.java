@@ -366,9 +366,16 @@ class VerifierTest {
 
     /** All other batches get their verdicts at once, so there is no outage of ingest. */
     @ParameterizedTest
-    @CsvSource({"-1,20000,true", "0,20000,false", "-1,300000,false"})
-    void catchesALinkMadeLateInOneLaggingPartition(long writtenAfterDueMs, long answeredAfterDueMs, boolean caught) {
-        History history = ModelCluster.history(1, Clock.KAFKA_WALL, Bug.NONE);
+    @CsvSource({
+        "KAFKA_WALL,-1,20000,true",
+        "KAFKA_WALL,0,20000,false",
+        "KAFKA_WALL,-1,300000,false",
+        "WALL,-400,6000,true",
+        "WALL,-400,100,false",
+        "WALL,0,6000,false"
+    })
+    void catchesOneBatchMadeLate(Clock clock, long writtenAfterDueMs, long answeredAfterDueMs, boolean caught) {
+        History history = ModelCluster.history(1, clock, Bug.NONE);
         Batch batch = history.all(Event.Queued.class).get(20).batch();
         Traffic traffic = history.run().traffic();
         long dueMs = dueMs(traffic.window(traffic.links(batch).timeMs()[0]));

@@ -5,7 +5,8 @@ import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 
 /**
- * A stretch of time in which a node could not report, and so may have delayed any request that was sent to it.
+ * A stretch of time in which a node could not report, and so may have delayed any request that was sent to it. However long it
+ * lasts, a client may meet the node for the first time.
  *
  * @param lastSign when it last reported before that
  * @param refusedAt since when its client port is known to refuse connections, or {@link #NEVER}
@@ -14,29 +15,30 @@ import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 record Absence(int node, long lastSign, long refusedAt, long settledAt) {
     static final long NEVER = Long.MAX_VALUE;
 
-    /** No window waits for a node for longer than this from its last sign of life. */
-    static final long LIMIT_MILLIS = 10_000;
-
-    /** Keeps the lag that one absence causes, publishing included, within the same limit. */
-    private static final long LIMIT_PAST_DUE_MILLIS = LIMIT_MILLIS - 1_000;
+    /** For this long from a node's last sign of life, it has not been away for long. */
+    static final long RECENT_MILLIS = 10_000;
 
     boolean isOver() {
         return settledAt != NEVER;
     }
 
+    boolean refusesConnections() {
+        return refusedAt != NEVER;
+    }
+
     /** Returns how much later a request that has met the node may reach another. */
     long detourMillis() {
-        return refusedAt == NEVER ? DETOUR_MILLIS : RETRY_MILLIS;
+        return refusesConnections() ? RETRY_MILLIS : DETOUR_MILLIS;
     }
 
     /** Tells whether a client may have left the node for another. One that was back within the time-out has kept its clients. */
     boolean sendsClientsOn() {
-        return refusedAt != NEVER || settledAt >= lastSign + detourMillis();
+        return refusesConnections() || settledAt >= lastSign + detourMillis();
     }
 
     /** Tells whether it is more than a stutter, which may go on for hours and merely slows a node's clients. */
     boolean stopsClients(long now) {
-        return sendsClientsOn() && (refusedAt != NEVER || now >= lastSign + RETRY_MILLIS);
+        return sendsClientsOn() && (refusesConnections() || now >= lastSign + RETRY_MILLIS);
     }
 
     Absence withRefusedAt(long time) {
@@ -53,18 +55,22 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt) {
         return new Absence(node, lastSign, refusedAt, time + Math.min(settleMillis, detourMillis()));
     }
 
+    /** Clients need some time to learn that a node has left for good. */
+    Absence retiredAt(long time) {
+        return new Absence(node, lastSign, refusedAt, time + RECENT_MILLIS + detourMillis());
+    }
+
     /**
      * Returns when the last request for a window is back, if it was sent by {@code sentBy} and met this node. A client that
-     * sent it before the window's end may also sit the silence out.
+     * sent it before the window's end may also sit out a silence that is still recent.
      */
-    long lastReturn(long sentBy, long windowEnd, long windowDue) {
+    long lastReturn(long sentBy, long windowEnd) {
         if (lastSign > sentBy) {
             return sentBy;
         }
-        long back = refusedAt == NEVER
-                ? Math.max(sentBy + detourMillis(), windowEnd + LIMIT_MILLIS)
-                : Math.max(sentBy, refusedAt) + detourMillis();
-        long limit = Math.min(lastSign + LIMIT_MILLIS, Math.max(lastSign, windowDue) + LIMIT_PAST_DUE_MILLIS);
-        return Math.max(sentBy, Math.min(Math.min(back, limit), settledAt));
+        long back = refusesConnections()
+                ? Math.clamp(refusedAt, sentBy, sentBy + TIMEOUT_MILLIS) + RETRY_MILLIS
+                : Math.max(sentBy + DETOUR_MILLIS, Math.min(windowEnd, lastSign) + RECENT_MILLIS);
+        return Math.max(sentBy, Math.min(back, settledAt));
     }
 }

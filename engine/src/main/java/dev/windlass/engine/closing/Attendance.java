@@ -8,18 +8,26 @@ import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Retries;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** Notes each {@link Absence} in the {@link Delays}. A node is absent once it has crashed or missed a round. */
 final class Attendance {
+    /** Less than this is a clock being tuned, or a report being delayed. */
+    private static final long LEAST_UNWATCHED_MILLIS = 1_000;
+
     private final NodeContext self;
     private final Fibers fibers;
     private final Observer observer;
     private final ClientPorts ports;
     private final Delays delays;
     private final Map<Integer, Sign> lastSigns = new HashMap<>();
-    private final long offset;
+
+    /** How far the cluster's time was ahead of the line of the delays when they were saved. */
+    private final long clusterOffset;
+
+    private long offset;
 
     /**
      * A node's last sign of life.
@@ -37,6 +45,7 @@ final class Attendance {
         this.observer = observer;
         this.ports = ports;
         this.delays = delays;
+        this.clusterOffset = saved.clusterTime() - saved.now();
         this.offset = saved.now() + Math.max(0, observer.clusterTime() - saved.clusterTime()) - fibers.now();
         self.lineup().nodes().forEach(node -> lastSigns.put(node, new Sign(saved.now(), 0, NONE, 0)));
         delays.away()
@@ -55,6 +64,17 @@ final class Attendance {
     /** Returns when a node made its last report, by its own count. */
     long watchedMillisOf(int node) {
         return lastSignOf(node).watchedMillis();
+    }
+
+    /**
+     * Moves the line on if the cluster's time shows that more has passed, as when a slow clock is outvoted again. Nobody has reported
+     * in that time, so it counts as an outage.
+     */
+    void keepUpWith(long clusterTime) {
+        long unwatchedMillis = clusterTime - clusterOffset - now();
+        if (unwatchedMillis >= LEAST_UNWATCHED_MILLIS) {
+            offset += unwatchedMillis;
+        }
     }
 
     /** Returns the time on the line of the delays. */
@@ -84,7 +104,7 @@ final class Attendance {
         }
         long askedMillis = (observer.round() - last.round() + 1) * observer.roundMillis();
         Absence ended = known.orElseGet(() -> begin(node, last, firstOpen))
-                .endedAt(now, restarted ? Absence.LIMIT_MILLIS : Math.min(awayMillis, askedMillis));
+                .endedAt(now, restarted ? Retries.DETOUR_MILLIS : Math.min(awayMillis, askedMillis));
         delays.noteAbsence(ended);
         if (node == self.id()) {
             delays.noteOutage(last.time(), now);
@@ -100,6 +120,7 @@ final class Attendance {
     /** Looks for nodes that have gone, and returns those that are present. */
     BitSet review(long firstOpen) {
         long now = now();
+        noteLeavers(firstOpen, now);
         BitSet present = new BitSet();
         self.lineup().nodes().forEach(present::set);
         delays.away().forEach(absence -> present.clear(absence.node()));
@@ -109,24 +130,32 @@ final class Attendance {
                 delays.noteAbsence(begin(node, lastSignOf(node), firstOpen));
             }
         }
-        delays.awaited(now)
+        delays.away()
                 .filter(absence -> observer.isDown(absence.node()))
                 .toList()
                 .forEach(this::reviewClientPort);
         return present;
     }
 
-    /**
-     * A port that accepts after it has refused belongs to a new process, which refuses requests until it reports. One that
-     * stops answering belongs to a machine that has shut down, where requests hang again.
-     */
+    /** A node that has left the cluster may have taken requests with it, whether it was well until then or not. */
+    private void noteLeavers(long firstOpen, long now) {
+        List<Integer> leavers = lastSigns.keySet().stream()
+                .filter(node -> !self.lineup().contains(node))
+                .toList();
+        for (int node : leavers) {
+            Absence absence = delays.absenceOf(node).orElseGet(() -> begin(node, lastSignOf(node), firstOpen));
+            delays.noteAbsence(absence.retiredAt(now));
+            lastSigns.remove(node);
+        }
+    }
+
+    /** Only a refusal proves that no request hangs there. A new process may accept one long before it reads any. */
     private void reviewClientPort(Absence absence) {
         ports.watch(absence.node());
         ports.of(absence.node())
                 .map(found -> switch (found.state()) {
                     case REFUSES -> Math.min(absence.refusedAt(), Math.max(absence.lastSign(), found.since() + offset));
-                    case ACCEPTS -> absence.refusedAt();
-                    case SILENT -> Absence.NEVER;
+                    case ACCEPTS, SILENT -> Absence.NEVER;
                 })
                 .filter(refusedAt -> refusedAt != absence.refusedAt())
                 .ifPresent(refusedAt -> delays.noteAbsence(absence.withRefusedAt(refusedAt)));
@@ -140,8 +169,9 @@ final class Attendance {
         return new Absence(node, last.time(), Absence.NEVER, Absence.NEVER);
     }
 
+    /** A node that has just been added may have refused requests before. */
     private Sign lastSignOf(int node) {
-        return lastSigns.computeIfAbsent(node, _ -> new Sign(now(), observer.round(), NONE, 0));
+        return lastSigns.computeIfAbsent(node, _ -> new Sign(now() - Retries.DETOUR_MILLIS, observer.round(), NONE, 0));
     }
 
     private boolean missesRound(Sign last, long now) {

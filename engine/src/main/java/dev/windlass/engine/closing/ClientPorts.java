@@ -26,9 +26,9 @@ public final class ClientPorts {
         this.network = network;
     }
 
-    /** Keeps trying a node's port for as long as a window may wait for the node. */
+    /** Keeps trying a node's port for some seconds more. */
     public void watch(int node) {
-        if (watchedUntil.put(node, fibers.now() + Absence.LIMIT_MILLIS) == null) {
+        if (watchedUntil.put(node, fibers.now() + Absence.RECENT_MILLIS) == null) {
             fibers.spawn(() -> keepTrying(node));
         }
     }

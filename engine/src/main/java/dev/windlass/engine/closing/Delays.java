@@ -1,8 +1,8 @@
 package dev.windlass.engine.closing;
 
 import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
+import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 
-import dev.windlass.engine.platform.Lineup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +18,16 @@ public final class Delays {
     private static final long LONG_AGO = Long.MIN_VALUE / 4;
 
     private static final int MAX_OUTAGES = 64;
+    private static final int MAX_SIGHTINGS = 256;
+
+    /** However many nodes have long been silent, a request is taken to meet this many of them. */
+    private static final int LONG_SILENT_NODES = 1;
+
+    /** The same for closed ports. Together they cost about as much as one silent node. */
+    private static final int LONG_REFUSING_NODES = 3;
+
+    /** By then a request is back that has met a node while its absence was recent, and one that has long been silent. */
+    private static final long COUNTS_ALONE_MILLIS = Absence.RECENT_MILLIS + 2 * DETOUR_MILLIS;
 
     /** A stretch of time in which ingest was down. */
     record Outage(long from, long to) {}
@@ -114,6 +124,12 @@ public final class Delays {
             sightings.removeIf(known -> known.window() >= window && known.until() <= until);
             sightings.add(new Sighting(window, until));
         }
+        if (sightings.size() > MAX_SIGHTINGS) {
+            Sighting oldest = sightings.removeFirst();
+            Sighting next = sightings.getFirst();
+            sightings.set(
+                    0, new Sighting(Math.min(oldest.window(), next.window()), Math.max(oldest.until(), next.until())));
+        }
     }
 
     /** Adds an absence, or replaces what was known of it. */
@@ -152,37 +168,44 @@ public final class Delays {
                 .sum();
     }
 
-    /** Returns the absences for which windows still wait. */
-    Stream<Absence> awaited(long now) {
-        return away().filter(absence -> now < absence.lastSign() + Absence.LIMIT_MILLIS);
-    }
-
     /**
      * Returns when the last request that is owed a window has reached a node that reports it. That is never earlier for a later
-     * window. A request may meet every absent node in turn.
+     * window. A request may meet every absent node in turn, but those that have long been away count as a few.
      */
     long lastArrival(long window, long end, long due) {
         long sentBy =
                 Math.max(Math.max(due, lastSighting(window)), queues.lastSent(window, due + longOutageMillis(end)));
         long last = sentBy;
         long movedOnBy = sentBy;
+        int silent = 0;
+        int refusing = 0;
         for (Absence absence : absences) {
-            if (absence.sendsClientsOn()) {
-                movedOnBy = absence.lastReturn(movedOnBy, end, due);
-            } else {
-                last = Math.max(last, absence.lastReturn(sentBy, end, due));
+            if (!absence.sendsClientsOn()) {
+                last = Math.max(last, absence.lastReturn(sentBy, end));
+                continue;
             }
+            boolean countsForEver = absence.isOver()
+                    || (absence.refusesConnections() ? refusing++ < LONG_REFUSING_NODES : silent++ < LONG_SILENT_NODES);
+            long limit = countsForEver ? Absence.NEVER : lastChanceToReport(absence) + COUNTS_ALONE_MILLIS;
+            movedOnBy = Math.clamp(limit, movedOnBy, absence.lastReturn(movedOnBy, end));
         }
         return Math.max(last, movedOnBy);
     }
 
     /** Drops what can no longer delay the first open window, which ends at the given time. */
-    void forget(long firstOpen, long end, long now, Lineup lineup) {
-        outages.removeIf(outage -> outage.to() < end);
-        sightings.removeIf(sighting -> sighting.window() < firstOpen);
+    void forget(long firstOpen, long end, long now) {
+        outages.removeIf(outage -> outage.to() < Math.min(end, now) - COUNTS_ALONE_MILLIS);
+        sightings.removeIf(sighting -> sighting.window() < firstOpen && sighting.until() < now - COUNTS_ALONE_MILLIS);
         queues.forgetBefore(firstOpen, now);
-        absences.removeIf(
-                absence -> !lineup.contains(absence.node()) || absence.settledAt() < now - Absence.LIMIT_MILLIS);
+        absences.removeIf(absence -> absence.settledAt() < now - Absence.RECENT_MILLIS);
+    }
+
+    /** Nobody may have asked for reports in an outage, so a node that went missing in one may have been well until its end. */
+    private long lastChanceToReport(Absence absence) {
+        return outages.stream()
+                .filter(outage -> outage.from() <= absence.lastSign() + RETRY_MILLIS)
+                .mapToLong(Outage::to)
+                .reduce(absence.lastSign(), Math::max);
     }
 
     private long lastSighting(long window) {

@@ -14,8 +14,18 @@ final class Queues {
     /** A queue is taken to gain at least a tenth on the clock. A sender that gains less is behind by its own fault. */
     private static final int MILLIS_PER_MILLI_REGAINED = 10;
 
+    /** A hold may keep any number of windows open, and the heads are stored with every lease. */
+    private static final int MAX_HEADS = 256;
+
     /** A batch for this window came late. Its sender may go on until then, and was at most that far behind through our fault. */
-    record Head(long window, long until, long setbackMillis) {}
+    record Head(long window, long until, long setbackMillis) {
+        Head covering(Head other) {
+            return new Head(
+                    Math.min(window, other.window),
+                    Math.max(until, other.until),
+                    Math.max(setbackMillis, other.setbackMillis));
+        }
+    }
 
     /** The fields of this class. */
     record Saved(List<Head> heads, long catchUpMillis, long neededAt) {
@@ -30,10 +40,14 @@ final class Queues {
     /** When clients were last delayed, or one was so far behind that it needed the setback. */
     private long neededAt;
 
+    /** Like {@link #neededAt}, but without the times at which a node merely sent its clients elsewhere. */
+    private long behindAt;
+
     Queues(Saved saved) {
         this.heads = new ArrayList<>(saved.heads());
         this.catchUpMillis = saved.catchUpMillis();
         this.neededAt = saved.neededAt();
+        this.behindAt = saved.neededAt();
     }
 
     Saved save() {
@@ -46,14 +60,26 @@ final class Queues {
 
     /** Adds time in which a client may have got no batch through. */
     void noteStopped(long millis, long now, long limitMillis) {
+        raise(millis, now, limitMillis);
+        behindAt = now;
+    }
+
+    /**
+     * Adds time in which a node was away or sent its clients elsewhere. A client that takes the nodes in turn may lose all of it,
+     * and then shows by being overdue. While none is, hours of it count for one detour.
+     */
+    void noteDiverted(long millis, long now, long limitMillis, long gapMillis) {
+        boolean isAnyBehind = now - behindAt <= 2 * gapMillis + DETOUR_MILLIS;
+        if (!isAnyBehind) {
+            catchUpMillis = Math.min(catchUpMillis, DETOUR_MILLIS * MILLIS_PER_MILLI_REGAINED);
+        }
+        raise(millis, now, isAnyBehind ? limitMillis : DETOUR_MILLIS);
+    }
+
+    private void raise(long millis, long now, long limitMillis) {
         catchUpMillis =
                 Math.max(catchUpMillis, Math.min(setbackMillis() + millis, limitMillis) * MILLIS_PER_MILLI_REGAINED);
         neededAt = now;
-    }
-
-    /** Adds time in which a node sent its clients elsewhere. That can last for hours, and counts for no more than its silence would. */
-    void noteDiverted(long millis, long now) {
-        noteStopped(millis, now, DETOUR_MILLIS);
     }
 
     /** Lets clients catch up. Once none has been overdue for two of the longest gaps between batches, all have. */
@@ -65,7 +91,10 @@ final class Queues {
     void noteHeads(List<Report.Queued> batches, long now, long gapMillis) {
         for (Report.Queued batch : batches) {
             noteHead(batch.window(), now + gapMillis);
-            neededAt = batch.overdue() ? now : neededAt;
+            if (batch.overdue()) {
+                neededAt = now;
+                behindAt = now;
+            }
         }
     }
 
@@ -77,6 +106,9 @@ final class Queues {
                     .reduce(until, Math::max);
             heads.removeIf(known -> known.window() == window);
             heads.add(new Head(window, latest, setbackMillis()));
+        }
+        if (heads.size() > MAX_HEADS) {
+            heads.addFirst(heads.removeFirst().covering(heads.removeFirst()));
         }
     }
 
@@ -90,6 +122,6 @@ final class Queues {
 
     /** A queue goes on to the next window when its own has closed. */
     void forgetBefore(long firstOpen, long now) {
-        heads.removeIf(head -> head.window() < firstOpen && head.until() < now - Absence.LIMIT_MILLIS);
+        heads.removeIf(head -> head.window() < firstOpen && head.until() < now - Absence.RECENT_MILLIS);
     }
 }

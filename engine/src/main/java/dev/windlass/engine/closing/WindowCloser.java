@@ -1,6 +1,8 @@
 package dev.windlass.engine.closing;
 
+import static dev.windlass.engine.ingest.Outstanding.ANY_WINDOW;
 import static dev.windlass.engine.protocol.Report.Delayed.NONE;
+import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 
 import dev.windlass.engine.EngineSettings;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A window's age is the time since its end in which ingest was up. It is due once its age reaches the grace.
  *   <li>A due window stays open until the {@linkplain Delays#lastArrival last request} that may be owed it has arrived, and
- *       every node that is present has then confirmed that it has dealt with all that had arrived.
+ *       every node that is present has then confirmed that it has dealt with all that had begun to arrive. Any request may
+ *       have met a node that is not present, however long that has been away.
  *   <li>A queue may pause between its batches for as long as the grace, since a slower sender is late without any failure. It
  *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
  *   <li>A window whose age reaches the bound closes in any case, unless a client holds it.
@@ -79,7 +83,7 @@ public final class WindowCloser {
         this.graceMillis = settings.grace().toMillis();
         this.gapMillis = Math.max(graceMillis, RETRY_MILLIS);
         this.gapWhenFullMillis = Math.clamp(settings.window().toMillis() / 2, LEAST_GAP_MILLIS, gapMillis);
-        this.boundMillis = Math.max(BOUND_MILLIS, graceMillis + Absence.LIMIT_MILLIS);
+        this.boundMillis = Math.max(BOUND_MILLIS, graceMillis + Absence.RECENT_MILLIS);
         this.now = saved.now();
         this.clusterTime = saved.clusterTime();
         this.state = new IngestDown(now);
@@ -87,10 +91,11 @@ public final class WindowCloser {
     }
 
     /** Returns the first window that a cluster keeps open which has never had a plan, and so has turned all clients away. */
-    public static long firstOwedAtStart(EngineSettings settings, long clusterTime, Optional<Report> own) {
-        long refusingMillis = own.map(report -> report.input().delayed().watchedMillis())
-                .filter(millis -> millis < Absence.LIMIT_MILLIS)
-                .orElse(Absence.LIMIT_MILLIS);
+    public static long firstOwedAtStart(EngineSettings settings, long clusterTime, Stream<Report> reports) {
+        long refusingMillis = reports.mapToLong(
+                        report -> report.input().delayed().watchedMillis())
+                .max()
+                .orElse(0);
         return settings.windowOf(clusterTime - refusingMillis - settings.grace().toMillis());
     }
 
@@ -115,8 +120,9 @@ public final class WindowCloser {
     /** Returns the windows that may be closed now, if any, in order. Called several times a second. */
     public List<Close> advance(Plan plan, long firstOpen, long firstHeld) {
         long before = now;
-        now = attendance.now();
         clusterTime = observer.clusterTime();
+        attendance.keepUpWith(clusterTime);
+        now = attendance.now();
         BitSet present = attendance.review(firstOpen);
         boolean up = observeIngest(plan, present, before);
         observeClients(present, firstOpen, before);
@@ -144,14 +150,14 @@ public final class WindowCloser {
 
     /** Says why a window is open although its grace is over. */
     public String reasonToWait() {
-        List<Integer> absent = delays.awaited(now).map(Absence::node).limit(20).toList();
+        List<Integer> absent = delays.away().map(Absence::node).limit(20).toList();
         return switch (state) {
             case NotDue _, IngestDown _ -> "for the grace that passed while ingest was down";
             case Confirming _ -> "for batches that are waiting in a node, or that one was too busy to read";
             case AwaitingRetries _ ->
                 absent.isEmpty()
                         ? "for clients to send the batches that an outage or push-back has delayed"
-                        : "for clients to retry what they sent to the silent nodes " + absent;
+                        : "for clients to retry what they sent to the absent nodes " + absent;
         };
     }
 
@@ -203,18 +209,24 @@ public final class WindowCloser {
                 delays.noteSighting(Math.max(retried, firstOpen), now + 1);
             }
         }
-        delays.forget(firstOpen, timeOf(firstOpen + 1), now, node.lineup());
+        delays.forget(firstOpen, timeOf(firstOpen + 1), now);
     }
 
     private void chargeSetback(Queues queues, List<Report.Delayed> seen, long before) {
         long stoppedMillis = seen.stream().anyMatch(delayed -> delayed.holdsUp() || delayed.pushesBack())
                 ? now - before
                 : delays.stoppedMillis(before, now);
+        List<Long> diverted = seen.stream()
+                .map(Report.Delayed::divertedWindow)
+                .filter(window -> window != NONE)
+                .toList();
         if (stoppedMillis > 0) {
             queues.noteStopped(stoppedMillis, now, boundMillis);
-        } else if (delays.awaited(now).findAny().isPresent()
-                || seen.stream().anyMatch(delayed -> delayed.divertedWindow() != NONE)) {
-            queues.noteDiverted(now - before, now);
+        } else if (delays.away().findAny().isPresent() || diverted.stream().anyMatch(window -> window != ANY_WINDOW)) {
+            queues.noteDiverted(now - before, now, boundMillis, gapMillis);
+        } else if (!diverted.isEmpty()) {
+            // Whoever is turned away unseen need not be a client, and may go on for ever.
+            queues.noteDiverted(now - before, now, DETOUR_MILLIS, gapMillis);
         } else {
             queues.noteCalm(now - before, now, gapMillis);
         }

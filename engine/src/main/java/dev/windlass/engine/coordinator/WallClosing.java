@@ -40,8 +40,12 @@ final class WallClosing implements Observer {
         }
         long firstHeld = control.holds().firstHeld();
         if (control.plan().epoch() == 0) {
-            long below =
-                    Math.min(WindowCloser.firstOwedAtStart(node.settings(), clusterTime(), live(node.id())), firstHeld);
+            long below = Math.min(
+                    WindowCloser.firstOwedAtStart(
+                            node.settings(),
+                            clusterTime(),
+                            roster.nodes().mapToObj(this::live).flatMap(Optional::stream)),
+                    firstHeld);
             // Windows that ended before the cluster existed are due only now.
             return below > watermark.firstOpen()
                     ? control.withWatermark(watermark.closedBelow(below, clusterTime(), clusterTime()))

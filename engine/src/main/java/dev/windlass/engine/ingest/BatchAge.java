@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.api.Rows;
 import java.util.Arrays;
 import java.util.List;
 
@@ -7,21 +8,21 @@ import java.util.List;
 record BatchAge(long medianTime, long latestTime) {
     private static final int SAMPLES = 31;
 
-    /** The parts must have a record. */
-    static BatchAge of(List<Part> parts) {
-        long records = parts.stream().mapToLong(part -> part.rows().size()).sum();
+    /** The parts of a batch must have a record. */
+    static BatchAge of(List<Rows> parts) {
+        long records = parts.stream().mapToLong(Rows::size).sum();
         long[] times = new long[(int) Math.min(SAMPLES, records)];
         long passed = 0;
         int sample = 0;
-        for (Part part : parts) {
+        for (Rows part : parts) {
             for (; sample < times.length; sample++) {
                 long row = sample * records / times.length - passed;
-                if (row >= part.rows().size()) {
+                if (row >= part.size()) {
                     break;
                 }
-                times[sample] = part.rows().get((int) row, 0);
+                times[sample] = part.get((int) row, 0);
             }
-            passed += part.rows().size();
+            passed += part.size();
         }
         Arrays.sort(times);
         return new BatchAge(times[times.length / 2], times[times.length - 1]);

@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
@@ -10,6 +11,7 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Retries;
 import dev.windlass.engine.wire.Message;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Takes a client's submissions to the owners of their keys. Its methods are for threads that are not fibers. */
@@ -29,9 +31,31 @@ public final class Gateway {
     }
 
     public Verdict submit(Submission submission) {
+        return submit(new Outstanding.Call(), submission);
+    }
+
+    /** Notes a batch's first byte. {@code check} throws for a submission that must not go on. It does not block. */
+    public BatchArrival expect(Consumer<Submission> check) {
+        Outstanding.Call call = new Outstanding.Call();
+        node.fibers().runInTurn(() -> outstanding.begin(call));
+        return new BatchArrival() {
+            @Override
+            public Verdict submit(Submission submission) {
+                check.accept(submission);
+                return Gateway.this.submit(call, submission);
+            }
+
+            @Override
+            public void close() {
+                node.fibers().runInTurn(() -> outstanding.endIfUnread(call));
+            }
+        };
+    }
+
+    private Verdict submit(Outstanding.Call arrival, Submission submission) {
         Submit request = new Submit(partitionOf(submission.key()), submission);
         long[] windows = Part.windowsOf(submission.records(), _ -> true, node.settings());
-        Supplier<Verdict> call = () -> outstanding.during(submission.key(), windows, () -> callOwner(request));
+        Supplier<Verdict> call = () -> outstanding.during(arrival, submission, windows, () -> callOwner(request));
         Optional<CallMemory> caller = CallMemory.current();
         // A batch that stays in this node needs no frame, and its rows are counted by the intake.
         return node.fibers()

@@ -5,8 +5,10 @@ import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
@@ -21,12 +23,17 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * The batches that this node knows to be on their way: those that wait in it, those that it has turned away, and those
+ * The batches that this node knows to be on their way: those that arrive or wait in it, those that it has turned away, and those
  * that may be queued behind the last ones. The coordinator keeps their windows open.
  */
 public final class Outstanding {
     /** A call or a batch that has waited this long has been delayed. What a node has seen stays in its reports for as long. */
     private static final long DELAY_MILLIS = 1_000;
+
+    /** Stands for the window of a batch that nobody has read. */
+    public static final long ANY_WINDOW = 0;
+
+    private static final long NOT_READ = Long.MAX_VALUE;
 
     private final NodeContext node;
     private final Runnable onChange;
@@ -43,18 +50,14 @@ public final class Outstanding {
     private final long startedAt;
     private long heldUpUntil = Long.MIN_VALUE;
 
-    /** A client's call in progress. */
-    private static final class Call {
-        final long startedAt;
-        final Refusals.Since since;
-        final long firstWindow;
-        long listedUntil = Long.MAX_VALUE;
-
-        Call(long startedAt, Refusals.Since since, long firstWindow) {
-            this.startedAt = startedAt;
-            this.since = since;
-            this.firstWindow = firstWindow;
-        }
+    /** A client's call in progress. Any thread may create one. Until its batch is read, that may be for any window. */
+    static final class Call {
+        private Refusals.Since since = new Refusals.Since(0, 0);
+        private boolean hasBegun;
+        private long readAt = NOT_READ;
+        private long firstWindow = ANY_WINDOW;
+        private long listedUntil = Long.MAX_VALUE;
+        private boolean isReported;
     }
 
     /** {@code onChange} is told when a due window has stopped waiting for a call. */
@@ -67,10 +70,29 @@ public final class Outstanding {
         this.startedAt = node.fibers().now();
     }
 
+    /** Notes the first byte of a call, unless that is known. */
+    void begin(Call call) {
+        if (!call.hasBegun) {
+            call.hasBegun = true;
+            call.since = since();
+            calls.add(call);
+        }
+    }
+
+    /** Ends a call whose batch has not been read. Whoever has refused it says so by other means. */
+    void endIfUnread(Call call) {
+        call.hasBegun = true;
+        if (call.readAt == NOT_READ && calls.remove(call)) {
+            tellIfReported(call);
+        }
+    }
+
     /** Makes a client's call, for a batch with records in those windows. */
-    Verdict during(String key, long[] windows, Supplier<Verdict> submit) {
-        Call call = new Call(now(), since(), firstFrom(node.view().progress().firstOpen(), windows));
-        calls.add(call);
+    Verdict during(Call call, Submission batch, long[] windows, Supplier<Verdict> submit) {
+        begin(call);
+        call.readAt = now();
+        call.firstWindow = firstFrom(node.view().progress().firstOpen(), windows);
+        tellIfReported(call);
         boolean unavailable = false;
         try {
             return submit.get();
@@ -82,13 +104,13 @@ public final class Outstanding {
             }
             throw e;
         } finally {
-            end(key, call, unavailable);
+            end(batch, call, unavailable);
         }
     }
 
     /** Notes that a batch has been turned away that may be for any window, and whose retry nobody will recognise. */
     void noteTurnedAway() {
-        diverted.put(node.view().progress().firstOpen(), now() + RETRY_MILLIS);
+        diverted.put(ANY_WINDOW, now() + RETRY_MILLIS);
     }
 
     /** Notes that this node, as a batch's owner, has no room for it. The retry ends the wait, which can thus be generous. */
@@ -113,7 +135,11 @@ public final class Outstanding {
         if (expected) {
             refusals.add(key, parts.getFirst().firstWindow(), 0, DELAY_MILLIS);
         }
-        BatchAge age = BatchAge.of(parts);
+        noteAge(parts.stream().map(Part::rows).toList());
+    }
+
+    private void noteAge(List<Rows> batch) {
+        BatchAge age = BatchAge.of(batch);
         long time = node.view().clusterTime();
         if (time - age.medianTime() > DELAY_MILLIS) {
             long window = node.settings().windowOf(age.medianTime());
@@ -149,38 +175,52 @@ public final class Outstanding {
         long term = node.view().term();
         Map<Long, Long> sinceByWindow = new TreeMap<>();
         if (pauses.isBehind()) {
-            sinceByWindow.put(0L, 0L);
+            sinceByWindow.put(ANY_WINDOW, 0L);
         }
-        refusals.unread().forEach(since -> sinceByWindow.merge(0L, since.sequenceIn(term), Math::min));
-        calls.stream()
-                .filter(call -> call.firstWindow < dueBelow)
-                .forEach(call -> sinceByWindow.merge(call.firstWindow, call.since.sequenceIn(term), Math::min));
+        refusals.unread().forEach(since -> sinceByWindow.merge(ANY_WINDOW, since.sequenceIn(term), Math::min));
+        for (Call call : calls) {
+            if (call.firstWindow < dueBelow) {
+                call.isReported = true;
+                sinceByWindow.merge(call.firstWindow, call.since.sequenceIn(term), Math::min);
+            }
+        }
         return sinceByWindow.entrySet().stream()
                 .map(entry -> new Report.Pending(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
     /** A client that has timed out retries whatever the outcome. One that is refused promptly has only to ask another node. */
-    private void end(String key, Call call, boolean unavailable) {
+    private void end(Submission batch, Call call, boolean unavailable) {
         if (call.listedUntil == Long.MAX_VALUE) {
             calls.remove(call);
         }
-        long tookMillis = now() - call.startedAt;
+        long tookMillis = now() - call.readAt;
         if (isHeldUp(call)) {
-            heldUpUntil = Math.max(heldUpUntil, Math.min(now(), call.startedAt + TIMEOUT_MILLIS) + DELAY_MILLIS);
+            heldUpUntil = Math.max(heldUpUntil, Math.min(now(), call.readAt + TIMEOUT_MILLIS) + DELAY_MILLIS);
             if (tookMillis < DETOUR_MILLIS && (unavailable || tookMillis >= TIMEOUT_MILLIS)) {
-                refusals.add(key, call.firstWindow, 0, Math.min(RETRY_MILLIS, DETOUR_MILLIS - tookMillis));
+                refusals.add(batch.key(), call.firstWindow, 0, Math.min(RETRY_MILLIS, DETOUR_MILLIS - tookMillis));
             }
         } else if (unavailable && call.firstWindow != NONE) {
             diverted.put(call.firstWindow, now() + RETRY_MILLIS);
+            // Its sender may stay with this node. One that has lost contact is absent, and may be reading stale
+            // requests.
+            if (node.view().isInContact() && node.view().progress().clock() == ClockMode.WALL) {
+                noteAge(List.of(batch.records()));
+            }
         }
         if (call.firstWindow < dueBelow()) {
             onChange.run();
         }
     }
 
+    private void tellIfReported(Call call) {
+        if (call.isReported) {
+            onChange.run();
+        }
+    }
+
     private boolean isHeldUp(Call call) {
-        return now() - call.startedAt >= DELAY_MILLIS;
+        return call.readAt != NOT_READ && now() - call.readAt >= DELAY_MILLIS;
     }
 
     private Refusals.Since since() {

@@ -38,7 +38,7 @@ class DelaysTest {
     }
 
     @Test
-    void aQueueMovesTheWaitOnButNotPastTheLimits() {
+    void aQueueMovesTheWaitOn() {
         delays.noteAbsence(new Absence(3, 63_000, NEVER, NEVER));
         delays.noteSighting(WINDOW + 1, 66_000);
         assertThat(lastArrival()).isEqualTo(71_250);
@@ -47,7 +47,41 @@ class DelaysTest {
         assertThat(lastArrival()).isEqualTo(72_250);
 
         delays.noteSighting(WINDOW, 70_000);
-        assertThat(lastArrival()).isEqualTo(73_000);
+        assertThat(lastArrival()).isEqualTo(76_250);
+    }
+
+    @Test
+    void recentSilencesAddUpAndLongOnesCountAsOne() {
+        for (int node = 0; node < 20; node++) {
+            delays.noteAbsence(new Absence(node, 1_000 + node, NEVER, NEVER));
+        }
+        assertThat(lastArrival()).isEqualTo(71_250);
+
+        delays.noteAbsence(new Absence(20, 60_000, NEVER, NEVER));
+        assertThat(lastArrival()).isEqualTo(77_500);
+    }
+
+    @Test
+    void portsThatHaveLongBeenClosedCostThreeRetriesAtMost() {
+        for (int node = 0; node < 20; node++) {
+            delays.noteAbsence(new Absence(node, 1_000 + node, 2_000, NEVER));
+            assertThat(lastArrival()).isEqualTo(65_000 + Math.min(node + 1, 3) * 2_250L);
+        }
+    }
+
+    @Test
+    void whatIsSavedStaysSmallAndForgetsNoWaitHoweverManyWindowsAreOpen() {
+        delays.queues().noteStopped(80_000, 0, 85_000);
+        for (int window = 0; window < 10_000; window++) {
+            delays.noteSighting(window, window);
+            delays.queues().noteHead(window, window + 5_000);
+        }
+
+        Delays.Saved saved = delays.save(0, 0, 0);
+        assertThat(saved.sightings().size() + saved.queues().heads().size()).isLessThan(1_000);
+        for (int window = 0; window < 10_000; window += 100) {
+            assertThat(delays.lastArrival(window, 0, 0)).isGreaterThanOrEqualTo(window + 5_000);
+        }
     }
 
     @Test

@@ -2,7 +2,8 @@ package dev.windlass.server.endpoints;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
-import dev.windlass.engine.Engine;
+import dev.windlass.engine.BatchArrival;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.server.http.Call;
@@ -20,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import org.eclipse.jetty.http.HttpStatus;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -70,16 +72,26 @@ record Ingest(Backend backend) {
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
         Long heldTime = call.header(HOLDING_HEADER, Times::parseMillis).orElse(null);
         boolean countsDenied = call.parameter("denied", Ingest::checkCounts).isPresent();
-        Engine engine = backend.engine();
 
-        Received received = receive(call, encoding, decoder);
-        Batch batch = received.batch();
-        AccountFilter.Outcome now = denyList(key).apply(batch.rows());
-        // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
-        int copies = now.denied().isEmpty() ? 2 : 3;
-        call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
-        Verdict verdict = engine.submit(new Submission(
-                key, received.fingerprint(), now.allowed(batch.rows()), now.note(), until, batch.reading(), heldTime));
+        Batch batch;
+        AccountFilter.Outcome now;
+        Verdict verdict;
+        try (BatchArrival arrival = backend.engine().expectBatch()) {
+            Received received = receive(call, encoding, decoder);
+            batch = received.batch();
+            now = denyList(key).apply(batch.rows());
+            // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
+            int copies = now.denied().isEmpty() ? 2 : 3;
+            call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
+            verdict = arrival.submit(new Submission(
+                    key,
+                    received.fingerprint(),
+                    now.allowed(batch.rows()),
+                    now.note(),
+                    until,
+                    batch.reading(),
+                    heldTime));
+        }
         if (!batch.isCoveredBy(verdict)) {
             throw new Problem(422, READ_OTHERWISE);
         }
@@ -104,8 +116,16 @@ record Ingest(Backend backend) {
 
     /** The body is garbage once this has returned. */
     private Received receive(Call call, Encoding encoding, Function<byte[], Batch> decoder) {
-        byte[] body = call.body(maxBatchBytes());
-        return new Received(encoding.fingerprint(body), decode(body, decoder));
+        try {
+            byte[] body = call.body(maxBatchBytes());
+            return new Received(encoding.fingerprint(body), decode(body, decoder));
+        } catch (Problem problem) {
+            // A body that has stalled gets one retry's time. By its key it could hold windows again and again.
+            if (problem.status() == HttpStatus.SERVICE_UNAVAILABLE_503) {
+                backend.engine().noteTurnedAway();
+            }
+            throw problem;
+        }
     }
 
     private long maxBatchBytes() {
@@ -123,8 +143,16 @@ record Ingest(Backend backend) {
 
     private AccountFilter denyList(String key) throws InterruptedException {
         return backend.job().components().isPresent()
-                ? backend.services().denyList().inForce(() -> backend.notePushBack(key))
+                ? backend.services().denyList().inForce(() -> requireContact(key), () -> backend.notePushBack(key))
                 : AccountFilter.EMPTY;
+    }
+
+    /** A node that is cut off would wait for the voters in vain, with every batch. */
+    private void requireContact(String key) {
+        if (backend.engine().clusterTime().isEmpty()) {
+            backend.notePushBack(key);
+            throw EngineException.unavailable("This node is not in contact with a coordinator");
+        }
     }
 
     private void writeVerdicts(Batch batch, BitSet denied, Verdict verdict, JsonGenerator json) {

@@ -1,13 +1,12 @@
 package dev.windlass.server.http;
 
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.concurrent.TimeoutException;
+import java.util.ArrayList;
+import java.util.List;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 
 /** Reads a request's body within limits on size, time and memory. */
@@ -15,10 +14,10 @@ final class Bodies {
     static final int MAX_BYTES = 16 << 20;
     static final Duration MAX_TIME = Duration.ofSeconds(60);
 
-    /** Memory follows the bytes that have arrived, so a sender that stalls after its headers holds next to none. */
-    private static final int FIRST_CAPACITY = 32 << 10;
+    /** Memory follows the bytes that have arrived, so a slow sender holds little more than it has sent. */
+    private static final int FIRST_PIECE_BYTES = 32 << 10;
 
-    private static final int GROWTH_FACTOR = 16;
+    private static final int LARGEST_PIECE_BYTES = 256 << 10;
 
     private Bodies() {}
 
@@ -37,50 +36,34 @@ final class Bodies {
             throw tooLarge(maxBytes);
         }
         int limit = request.getLength() < 0 ? maxBytes : (int) request.getLength();
-        // Closing the stream early would fail the request, and the refusal with it.
-        InputStream in = Content.Source.asInputStream(request);
-        byte[] body = {};
+        List<byte[]> pieces = new ArrayList<>();
         int size = 0;
-        try {
-            while (size < limit) {
-                if (size == body.length) {
-                    int capacity = Math.min(limit, Math.max(FIRST_CAPACITY, size * GROWTH_FACTOR));
-                    body = resized(body, capacity, room);
+        try (PacedBody body = new PacedBody(request)) {
+            while (body.hasMore()) {
+                if (size == limit) {
+                    throw tooLarge(maxBytes);
                 }
-                int count = in.read(body, size, body.length - size);
-                if (count < 0) {
-                    return resized(body, size, room);
-                }
-                size += count;
-                if (System.nanoTime() - request.getHeadersNanoTime() > MAX_TIME.toNanos()) {
-                    throw tooSlow();
-                }
+                int length = Math.min(limit - size, Math.clamp(size, FIRST_PIECE_BYTES, LARGEST_PIECE_BYTES));
+                room.take(room.account().sizeOfArray(length));
+                pieces.add(new byte[length]);
+                size += body.fill(pieces.getLast());
             }
-            if (in.read() >= 0) {
-                throw tooLarge(maxBytes);
-            }
-            return body;
-        } catch (IOException | RuntimeException e) {
-            throw explain(e, size);
+        } catch (IOException _) {
+            throw Problem.badRequest("The body is cut short, or its chunks are malformed, after " + size + " bytes");
         }
+        return joined(pieces, size, room);
     }
 
-    private static byte[] resized(byte[] body, int size, CallRoom room) {
+    private static byte[] joined(List<byte[]> pieces, int size, CallRoom room) {
+        long heldBytes = pieces.stream()
+                .mapToLong(piece -> room.account().sizeOfArray(piece.length))
+                .sum();
         long bytes = room.account().sizeOfArray(size);
-        room.expect(Math.max(bytes, 2 * bytes - room.account().sizeOfArray(body.length)));
-        byte[] resized = Arrays.copyOf(body, size);
-        room.take(bytes - room.account().sizeOfArray(body.length));
-        return resized;
-    }
-
-    private static Problem explain(Exception failure, int size) {
-        if (failure instanceof Problem problem) {
-            return problem;
-        }
-        if (failure.getCause() instanceof TimeoutException) {
-            return tooSlow();
-        }
-        return Problem.badRequest("The body is cut short, or its chunks are malformed, after " + size + " bytes");
+        room.expect(Math.max(bytes, 2 * bytes - heldBytes));
+        ByteBuffer whole = ByteBuffer.allocate(size);
+        pieces.forEach(piece -> whole.put(piece, 0, Math.min(piece.length, whole.remaining())));
+        room.take(bytes - heldBytes);
+        return whole.array();
     }
 
     private static Problem tooLarge(int maxBytes) {
@@ -88,12 +71,5 @@ final class Bodies {
                 ? (MAX_BYTES >> 20) + " MiB"
                 : maxBytes + " bytes that this node's heap sets: send it in parts, or give the node more --memory";
         return new Problem(HttpStatus.PAYLOAD_TOO_LARGE_413, "The body is larger than the limit of " + limit).closing();
-    }
-
-    private static Problem tooSlow() {
-        return new Problem(
-                        HttpStatus.REQUEST_TIMEOUT_408,
-                        "The body did not arrive within " + MAX_TIME.toSeconds() + " seconds")
-                .closing();
     }
 }

@@ -25,6 +25,11 @@ public interface Guard {
         return false;
     }
 
+    /** Tells, without waiting, whether a request has no valid token as far as this node knows. It never throws. */
+    default boolean isStranger(Arrival arrival) {
+        return false;
+    }
+
     /**
      * A request, before its body is read.
      *

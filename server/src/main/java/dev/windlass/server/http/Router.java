@@ -63,7 +63,7 @@ final class Router extends Handler.Abstract.NonBlocking {
             LimitedConnector.refuseIfSurplus(request);
             sites.check(request);
         } catch (Problem problem) {
-            found.ifPresent(match -> noteTurnedAway(match.route(), problem));
+            found.ifPresent(match -> noteTurnedAway(arrival(request, match.route()), match.route(), problem));
             throw problem;
         }
         RouteTable.Match match = found.orElseThrow(() -> routes.refusalOf(exchange.path()));
@@ -80,13 +80,13 @@ final class Router extends Handler.Abstract.NonBlocking {
         try {
             return guard.admit(arrival);
         } catch (Problem problem) {
-            noteTurnedAway(route, problem);
+            noteTurnedAway(arrival, route, problem);
             throw problem;
         }
     }
 
-    private static void noteTurnedAway(Route route, Problem problem) {
-        if (problem.isTemporary()) {
+    private void noteTurnedAway(Guard.Arrival arrival, Route route, Problem problem) {
+        if (problem.isTemporary() && !guard.isStranger(arrival)) {
             route.lane().noteTurnedAway();
         }
     }

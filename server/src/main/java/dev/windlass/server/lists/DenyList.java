@@ -85,16 +85,18 @@ public final class DenyList {
      * Returns a list with every change that had returned before this call. It waits for the voters only if the lease
      * has run out, which under steady ingest takes an outage.
      *
+     * @param beforeWaiting may throw, if the batch would be refused anyway
      * @param onHeldUp told again and again while the voters are slow or silent
      * @throws EngineException if this node cannot be sure of the list
      */
-    public AccountFilter inForce(Runnable onHeldUp) throws InterruptedException {
+    public AccountFilter inForce(Runnable beforeWaiting, Runnable onHeldUp) throws InterruptedException {
         Copy held = copy;
         if (held != null && held.isYoungerThan(lease.dividedBy(RENEWALS_PER_LEASE))) {
             return held.filter();
         }
         CompletableFuture<Copy> renewed = renew();
         if (held == null || !held.isYoungerThan(lease)) {
+            beforeWaiting.run();
             held = await(renewed, onHeldUp);
             if (!held.isYoungerThan(lease)) {
                 throw EngineException.unavailable("This node's copy of the deny-list was too old when it arrived");

@@ -47,6 +47,11 @@ final class KnownTokens {
         return isOlderThan(seen, MAX_AGE) ? Optional.empty() : Optional.ofNullable(seen.byHash.get(sha256));
     }
 
+    /** Looks only in the copy, however old. */
+    boolean lacks(String sha256) {
+        return !copy.byHash.containsKey(sha256);
+    }
+
     /** Never waits. Throws a 503 if this node cannot be sure. */
     boolean isStillValid(Token token) {
         return believedCopy().byHash.containsKey(token.sha256());

@@ -106,6 +106,12 @@ public final class NodeSecurity implements Guard {
         return parts != null && parts.guard.admitsAtOnce(arrival);
     }
 
+    @Override
+    public boolean isStranger(Arrival arrival) {
+        Started parts = started;
+        return parts != null && parts.guard.isStranger(arrival);
+    }
+
     private TokenCalls calls() {
         return requireStarted().calls;
     }

@@ -60,6 +60,11 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                         .isPresent();
     }
 
+    @Override
+    public boolean isStranger(Arrival arrival) {
+        return hashOf(arrival.authorization()).map(tokens::lacks).orElse(true);
+    }
+
     private static Optional<Kind> kindOf(Arrival arrival) {
         return switch (arrival.access()) {
             case PUBLIC, ANY_ROLE -> Optional.empty();

@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
@@ -32,7 +33,10 @@ final class MemoryEngine implements Engine {
     volatile Runnable beforeSubmit = () -> {};
     volatile Runnable afterInput = () -> {};
 
+    volatile boolean isInContact = true;
+
     final AtomicInteger pushBacks = new AtomicInteger();
+    final AtomicInteger arriving = new AtomicInteger();
 
     private record Logged(long fingerprint, Verdict verdict) {}
 
@@ -68,6 +72,27 @@ final class MemoryEngine implements Engine {
         input.subMap(firstOpen, end).forEach(runner::run);
         firstOpen = end;
         notifyAll();
+    }
+
+    @Override
+    public BatchArrival expectBatch() {
+        arriving.incrementAndGet();
+        return new BatchArrival() {
+            @Override
+            public Verdict submit(Submission submission) {
+                return MemoryEngine.this.submit(submission);
+            }
+
+            @Override
+            public void close() {
+                arriving.decrementAndGet();
+            }
+        };
+    }
+
+    @Override
+    public OptionalLong clusterTime() {
+        return isInContact ? OptionalLong.of(0) : OptionalLong.empty();
     }
 
     @Override

@@ -107,13 +107,22 @@ class LimitsTest {
 
     /** The engine keeps a window open for the retry of a batch, but not on the word of a sender whom nobody has checked. */
     @ParameterizedTest
-    @CsvSource({"503,1", "429,1", "401,0"})
-    void aLaneHearsOfWhatTheGuardRefusesForNowButNotItsKey(int status, int reports) throws IOException {
+    @CsvSource({"503,false,1", "429,false,1", "401,false,0", "503,true,0"})
+    void aLaneHearsOfWhatTheGuardRefusesForNowButNotItsKey(int status, boolean isStranger, int reports)
+            throws IOException {
         List<String> refused = new CopyOnWriteArrayList<>();
         Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
         Route route = new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()));
-        Guard guard = _ -> {
-            throw new Problem(status, "No");
+        Guard guard = new Guard() {
+            @Override
+            public Visit admit(Arrival arrival) {
+                throw new Problem(status, "No");
+            }
+
+            @Override
+            public boolean isStranger(Arrival arrival) {
+                return isStranger;
+            }
         };
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         try (HttpServer server = HttpServer.start(

@@ -40,7 +40,8 @@ class DenyListTest {
         new DenyList(here, LEASE).add(account(7));
 
         AtomicInteger heldUp = new AtomicInteger();
-        assertThatThrownBy(() -> remote.inForce(heldUp::incrementAndGet)).isInstanceOf(EngineException.class);
+        assertThatThrownBy(() -> remote.inForce(() -> {}, heldUp::incrementAndGet))
+                .isInstanceOf(EngineException.class);
         assertThat(heldUp).hasPositiveValue();
         there.cutOff = false;
         assertThat(denies(remote, 7)).isTrue();
@@ -145,6 +146,6 @@ class DenyListTest {
     private static boolean denies(DenyList list, long account) throws InterruptedException {
         Rows link = new Rows(LinkRows.WIDTH);
         LinkRows.add(link, -1, account, 0);
-        return list.inForce(() -> {}).apply(link).denied().get(0);
+        return list.inForce(() -> {}, () -> {}).apply(link).denied().get(0);
     }
 }

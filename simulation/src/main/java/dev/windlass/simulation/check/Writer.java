@@ -1,6 +1,7 @@
 package dev.windlass.simulation.check;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
@@ -34,6 +35,7 @@ public final class Writer {
     private final Watermark watermark;
     private final Audit audit;
     private double unreadChance;
+    private long uploadMillis;
     private @Nullable Long heldTime;
 
     Writer(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
@@ -53,6 +55,11 @@ public final class Writer {
     /** Has new batches say that their sender keeps the window of a time open for them. */
     public void sayHolding(@Nullable Long time) {
         heldTime = time;
+    }
+
+    /** Has each batch take this long to arrive, as over a slow line. */
+    public void uploadFor(long millis) {
+        uploadMillis = millis;
     }
 
     /** Sends one random record for each time, under a new key. */
@@ -90,11 +97,21 @@ public final class Writer {
                 engine.notePushBack(batch.key());
                 throw new EngineException(EngineException.Reason.OVERLOADED, "The batch was not read");
             }
-            Verdict verdict = engine.submit(batch.attempt(FINGERPRINT));
+            Verdict verdict = upload(engine, batch);
             world.log("client: " + batch.key() + " accepts " + Batch.describe(verdict));
             check(node, batch, verdict);
             return verdict;
         });
+    }
+
+    private Verdict upload(Engine engine, Batch batch) {
+        if (uploadMillis == 0) {
+            return engine.submit(batch.attempt(FINGERPRINT));
+        }
+        try (BatchArrival arrival = engine.expectBatch()) {
+            world.sleep(uploadMillis);
+            return arrival.submit(batch.attempt(FINGERPRINT));
+        }
     }
 
     private void check(int node, Batch batch, Verdict verdict) {

@@ -32,8 +32,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NeverLateTest {
     private static final int GRACE_MILLIS = 5_000;
 
-    /** A window waits this long from a silent node's last sign of life, which is up to a round before it falls silent. */
-    private static final int SILENCE_MILLIS = 10_000 - 300;
+    /** What the cluster allows for a time-out and a retry. */
+    private static final int DETOUR_MILLIS = 6_250;
+
+    /** The same for a retry alone. */
+    private static final int RETRY_MILLIS = 2_250;
+
+    private static final int PUBLISH_MILLIS = 600;
+
+    /** For so long after a window is due, {@link #straggle} sends batches for it. */
+    private static final int STRAGGLING_MILLIS = 12_000;
 
     private final List<CompletableFuture<Void>> senders = new ArrayList<>();
     private Scenario s = new Scenario(1);
@@ -67,6 +75,18 @@ class NeverLateTest {
             this.retryMillis = retryMillis;
             this.strike = strike;
         }
+
+        void undo(Scenario s, int node) {
+            switch (this) {
+                case CRASH, POWER_CUT -> s.cluster.start(node);
+                case PAUSE -> s.cluster.process(node).resume();
+                case CUT_OFF_FROM_PEERS -> {
+                    s.cluster.site().topology().mend(List.of(node), peersOf(s, node));
+                    s.cluster.site().topology().mend(peersOf(s, node), List.of(node));
+                }
+                case REFUSES_PEERS_WHILE_CLIENTS_HANG -> throw new IllegalArgumentException("That lasts for good");
+            }
+        }
     }
 
     static Stream<Arguments> failuresAndTimes() {
@@ -82,12 +102,17 @@ class NeverLateTest {
     void whatIsSentInTheGraceOutlastsAFailure(Failure failure, int beforeDueMillis, boolean ofCoordinator) {
         run(() -> {
             strike(failure, due - beforeDueMillis, ofCoordinator);
-            sleepUntil(Math.min(due - 20, now() + SILENCE_MILLIS - failure.retryMillis));
+            sleepUntil(due - 20);
             IntStream.range(0, 20).forEach(_ -> send(s.clients.newSlowestWriter(), end - 1));
 
-            assertThat(lagMillis()).isLessThan(10_000);
+            assertThat(lagMillis()).isLessThan(boundAfterDelayedBatches(failure, beforeDueMillis));
             assertNoneIsLate();
         });
+    }
+
+    /** A batch that has lost one detour may head a queue, whose next batch may be the first of its sender's to meet the node. */
+    private static long boundAfterDelayedBatches(Failure failure, int beforeDueMillis) {
+        return failure == Failure.CRASH ? 10_000 : beforeDueMillis + 2 * DETOUR_MILLIS + PUBLISH_MILLIS;
     }
 
     static Stream<Arguments> failuresAndSeeds() {
@@ -107,11 +132,11 @@ class NeverLateTest {
                 long sentAt = due - 20 - random.nextInt(sender % 2 == 0 ? 9_000 : 500);
                 senders.add(s.world.fork(() -> {
                     sleepUntil(sentAt);
-                    submitDespite(failure, struckAt, s.clients.newSlowestWriter());
+                    submit(s.clients.newSlowestWriter(), end - 1);
                 }));
             }
             int victim = strike(failure, struckAt, seed % 2 == 0);
-            s.world.after(random.nextInt(100, 12_000) * 1_000L, () -> undo(failure, victim));
+            s.world.after(random.nextInt(100, 12_000) * 1_000L, () -> failure.undo(s, victim));
 
             assertNoneIsLate();
         });
@@ -135,11 +160,11 @@ class NeverLateTest {
 
     @ParameterizedTest
     @EnumSource
-    void aFailureMoreThan10SecondsBeforeTheCloseCostsNothing(Failure failure) {
+    void aNodeThatHasBeenAwayForLongCostsOneRetry(Failure failure) {
         run(() -> {
             strike(failure, due - 10_500, false);
 
-            assertThat(lagMillis()).isLessThan(300);
+            assertThat(lagMillis() - failure.retryMillis).isBetween(0L, 550L);
         });
     }
 
@@ -152,8 +177,7 @@ class NeverLateTest {
             s.clients.publish(window);
 
             WindowSummary summary = s.cluster.engine(s.nodes - 1).summary(window, Duration.ZERO);
-            assertThat(summary.publishedAt() - due)
-                    .isBetween(Math.min(2_000L, SILENCE_MILLIS - beforeDueMillis), Math.max(2_000, downMillis) + 600);
+            assertThat(summary.publishedAt() - due).isBetween(2_000L, Math.max(2_000, downMillis) + 600);
             assertThat(summary.publishedAt() - due - summary.retryWaitMillis()).isBetween(0L, downMillis + 600);
         });
     }
@@ -263,9 +287,10 @@ class NeverLateTest {
             restartAllLater();
             long downMillis = millisUntilIngestIsBack();
 
-            // If ingest has had to wait for the nodes to return, a request may have met the first of them just before.
+            // A request may meet both nodes, and if ingest has had to wait for them, the first just before their
+            // return.
             long waitMillis = downMillis < 20_000
-                    ? Math.max(Failure.CRASH.retryMillis, downMillis)
+                    ? Math.max(first.retryMillis + RETRY_MILLIS, downMillis)
                     : downMillis + first.retryMillis;
             assertThat(lagMillis()).isLessThan(waitMillis + 600);
         });
@@ -339,10 +364,10 @@ class NeverLateTest {
                         Writer writer = s.clients.newSlowestWriter();
                         submit(writer, end - 1);
                         s.world.sleep(1_500);
-                        submitDespite(failure, due - 2_100, writer);
+                        submit(writer, end - 1);
                     })));
 
-            assertThat(lagMillis()).isLessThan(10_000);
+            assertThat(lagMillis()).isLessThan(boundAfterDelayedBatches(failure, 2_100));
             assertNoneIsLate();
         });
     }
@@ -357,23 +382,27 @@ class NeverLateTest {
 
     @ParameterizedTest
     @MethodSource("failuresAndReturns")
-    void stragglersThatNeverEndTakeNoFailureTo10Seconds(
+    void stragglersHoldAWindowOnlyWhileAFailureMayBeDelayingThem(
             Failure failure, int beforeDueMillis, boolean ofCoordinator, int awayMillis) {
         run(() -> {
             CompletableFuture<Void> stragglers = s.world.fork(this::straggle);
             int victim = strike(failure, due - beforeDueMillis, ofCoordinator);
-            s.world.after(awayMillis * 1_000L, () -> undo(failure, victim));
+            s.world.after(awayMillis * 1_000L, () -> failure.undo(s, victim));
 
-            // A node that was only cut off comes back with calls that it took after its last sign of life.
-            boolean bringsCalls = failure == Failure.CUT_OFF_FROM_PEERS && awayMillis < SILENCE_MILLIS;
-            assertThat(lagMillis()).isLessThan(bringsCalls ? 11_000 : 10_000);
+            // They may be a queue that keeps meeting the node. The last one may itself lose 3.4 s at a silent one.
+            int untilTheyEnd = STRAGGLING_MILLIS
+                    + GRACE_MILLIS
+                    + (failure == Failure.CRASH ? RETRY_MILLIS : 3_400 + DETOUR_MILLIS);
+            int untilItIsBack = awayMillis - beforeDueMillis + DETOUR_MILLIS;
+            assertThat(lagMillis())
+                    .isLessThan(Math.max(10_000, Math.min(untilTheyEnd, untilItIsBack) + PUBLISH_MILLIS));
             stragglers.join();
         });
     }
 
     @ParameterizedTest
     @EnumSource
-    void norDoTheyTakeANodeThatHasBeenSlowForLongTo10Seconds(Slowness slowness) {
+    void behindASlowNodeStragglersHoldAWindowOnlyWhileTheyKeepComing(Slowness slowness) {
         run(() -> {
             var _ = slowness.inflictOn(s.world, s.cluster.process(3).machine());
             window += 2;
@@ -387,7 +416,7 @@ class NeverLateTest {
             });
             CompletableFuture<Void> stragglers = s.world.fork(this::straggle);
 
-            assertThat(lagMillis()).isLessThan(10_000);
+            assertThat(lagMillis()).isLessThan(STRAGGLING_MILLIS + GRACE_MILLIS + RETRY_MILLIS + PUBLISH_MILLIS);
             stragglers.join();
         });
     }
@@ -467,7 +496,7 @@ class NeverLateTest {
     /** Sends batches that are 4.5 s old, and from the close on ones for its window, until that is published. */
     private void straggle() {
         sleepUntil(due - 10_000);
-        while (now() < due + 12_000) {
+        while (now() < due + STRAGGLING_MILLIS) {
             s.world.start(() -> s.clients.writer().submitAt(Math.min(end - 1, now() - 4_500)));
             s.world.sleep(100);
         }
@@ -499,18 +528,6 @@ class NeverLateTest {
         s.world.logFault(failure + " on node " + victim);
         failure.strike.accept(s, victim);
         return victim;
-    }
-
-    private void undo(Failure failure, int node) {
-        switch (failure) {
-            case CRASH, POWER_CUT -> s.cluster.start(node);
-            case PAUSE -> s.cluster.process(node).resume();
-            case CUT_OFF_FROM_PEERS -> {
-                s.cluster.site().topology().mend(List.of(node), peersOf(s, node));
-                s.cluster.site().topology().mend(peersOf(s, node), List.of(node));
-            }
-            case REFUSES_PEERS_WHILE_CLIENTS_HANG -> throw new IllegalArgumentException("That lasts for good");
-        }
     }
 
     private static List<Integer> peersOf(Scenario s, int node) {
@@ -550,16 +567,6 @@ class NeverLateTest {
         if (!writer.submitAt(time).accepts(time)) {
             late++;
         }
-    }
-
-    /** No node is waited for past 10 s, so the promise leaves out a request that first meets it too late to be back by then. */
-    private void submitDespite(Failure failure, long struckAt, Writer writer) {
-        long sentAt = now();
-        boolean accepted = writer.submitAt(end - 1).accepts(end - 1);
-        boolean isPastTheWait = sentAt + failure.retryMillis > struckAt + SILENCE_MILLIS
-                && now() > struckAt + SILENCE_MILLIS
-                && now() - sentAt >= Failure.CRASH.retryMillis;
-        late += accepted || isPastTheWait ? 0 : 1;
     }
 
     /** Waits until the last node, which no failure here strikes, shows the window. */

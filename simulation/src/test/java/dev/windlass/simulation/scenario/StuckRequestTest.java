@@ -32,9 +32,8 @@ class StuckRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100,false,5500", "100,true,5500", "12000,false,500", "12000,true,500"})
-    void aNodeThatNeverReturnsHoldsAWindowForAtMost10SecondsFromItsLastSign(
-            int beforeEndMillis, boolean ofCoordinator, long maxLagMillis) {
+    @CsvSource({"100,false", "100,true", "12000,false", "12000,true"})
+    void aNodeThatNeverReturnsHoldsAWindowForOneRetry(int beforeEndMillis, boolean ofCoordinator) {
         run(5, () -> {
             pauseBeforeAWindowsEnd(beforeEndMillis, ofCoordinator);
             long window = s.clients.watermark().now() / WINDOW_MILLIS;
@@ -42,7 +41,7 @@ class StuckRequestTest {
             int witness = s.nodes - 1;
             s.await("publish", () -> s.clients.reader().latest(witness).orElse(0L) >= window);
 
-            assertThat(s.clients.watermark().now() - dueAt).isBetween(0L, maxLagMillis);
+            assertThat(s.clients.watermark().now() - dueAt).isBetween(6_000L, 6_750L);
         });
     }
 

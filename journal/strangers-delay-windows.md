@@ -1,0 +1,13 @@
+# A sender with a revoked token delayed every window
+
+**Found by** the tester of limits and guards (a model).
+
+**How it showed.** 32 threads went on posting with a revoked token, and each window waited 8 s for retries.
+
+**Cause.** While a node read the tokens again, the ninth stranger got a 503. Every temporary refusal on `/v1/links` held the open windows, whoever had sent the request.
+
+**Fix.** A refusal before the guard has let a request in holds nothing if the node's copy of the tokens lacks its token. That covers the limit on connections too.
+
+**Test.** `LimitsTest.aLaneHearsOfWhatTheGuardRefusesForNowButNotItsKey`.
+
+**Cost.** A token that is under a second old, and is refused because strangers crowd the node just then, is not waited for.

@@ -1,0 +1,100 @@
+package dev.windlass.server.http;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.thread.Invocable;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes of a request's body, for as long as they keep coming. A body holds memory and windows, so it may not stall. */
+final class PacedBody implements AutoCloseable {
+    static final int LEAST_BYTES_PER_SECOND = 4 << 10;
+
+    /** How far a body may fall behind that rate. Bytes that came faster earn no more than this. */
+    static final Duration SLACK = Duration.ofSeconds(5);
+
+    /** A wait counts for no more than this, so that a pause of this process is not blamed on the sender. */
+    private static final long STEP_NANOS = Duration.ofMillis(250).toNanos();
+
+    private static final long NANOS_PER_BYTE = Duration.ofSeconds(1).toNanos() / LEAST_BYTES_PER_SECOND;
+
+    private final Request request;
+    private final Semaphore readable = new Semaphore(0);
+    private final Runnable onReadable = Invocable.from(Invocable.InvocationType.NON_BLOCKING, readable::release);
+    private long slackNanos = SLACK.toNanos();
+    private long remainingNanos = Bodies.MAX_TIME.toNanos();
+    private Content.@Nullable Chunk chunk;
+
+    PacedBody(Request request) {
+        this.request = request;
+    }
+
+    /** Waits for a byte or for the end. */
+    boolean hasMore() throws IOException {
+        while (chunk == null || (!chunk.hasRemaining() && !chunk.isLast())) {
+            close();
+            Content.Chunk next = request.read();
+            if (next == null) {
+                awaitBytes();
+            } else if (Content.Chunk.isFailure(next)) {
+                throw new IOException(next.getFailure());
+            } else {
+                chunk = next;
+                slackNanos = Math.min(SLACK.toNanos(), slackNanos + next.remaining() * NANOS_PER_BYTE);
+            }
+        }
+        return chunk.hasRemaining();
+    }
+
+    /** Fills an array as far as the body goes, and returns how many bytes that were. */
+    int fill(byte[] target) throws IOException {
+        int size = 0;
+        while (size < target.length && hasMore() && chunk != null) {
+            size += chunk.get(target, size, target.length - size);
+        }
+        return size;
+    }
+
+    @Override
+    public void close() {
+        if (chunk != null) {
+            chunk.release();
+            chunk = null;
+        }
+    }
+
+    private void awaitBytes() throws InterruptedIOException {
+        request.demand(onReadable);
+        boolean arrived = false;
+        while (!arrived) {
+            if (slackNanos <= 0) {
+                throw new Problem(
+                                HttpStatus.SERVICE_UNAVAILABLE_503,
+                                "The body stalled, or arrived at less than %d KiB a second: send it again"
+                                        .formatted(LEAST_BYTES_PER_SECOND >> 10))
+                        .closing();
+            }
+            if (remainingNanos <= 0) {
+                throw new Problem(
+                                HttpStatus.REQUEST_TIMEOUT_408,
+                                "The body did not arrive within " + Bodies.MAX_TIME.toSeconds() + " seconds")
+                        .closing();
+            }
+            long startNanos = System.nanoTime();
+            try {
+                arrived = readable.tryAcquire(STEP_NANOS, TimeUnit.NANOSECONDS);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+            long waitedNanos = Math.min(STEP_NANOS, System.nanoTime() - startNanos);
+            slackNanos -= waitedNanos;
+            remainingNanos -= waitedNanos;
+        }
+    }
+}

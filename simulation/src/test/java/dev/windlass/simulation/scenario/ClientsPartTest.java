@@ -1,0 +1,182 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.platform.Lineup;
+import dev.windlass.simulation.check.Writer;
+import dev.windlass.simulation.scenario.NeverLateTest.Failure;
+import dev.windlass.simulation.workload.Sums;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever the faults, a client that does its part is never late. No verdict is excused here. */
+class ClientsPartTest {
+    private static final int RUN_MILLIS = 45_000;
+    private static final List<Failure> MENDABLE =
+            List.of(Failure.CRASH, Failure.PAUSE, Failure.POWER_CUT, Failure.CUT_OFF_FROM_PEERS);
+
+    private final List<CompletableFuture<Void>> senders = new ArrayList<>();
+    private final List<String> late = new ArrayList<>();
+    private Scenario s = new Scenario(1);
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, 16);
+    }
+
+    /** One node fails for long. Others, up to a majority, fail briefly meanwhile. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void newClientsOutlastAnyFaults(int seed) {
+        s = new Scenario(seed);
+        s.windowMillis = s.world.pick(List.of(1_000, 2_000, 10_000));
+        s.grace = Duration.ofMillis(s.world.pick(List.of(1_000, 5_000)));
+        run(() -> {
+            int first = s.cluster.anyNode();
+            failLater(first, s.world.pick(MENDABLE), draw(10_000), 10_000 + draw(30_000));
+            long burstAt = draw(30_000);
+            for (int other = draw(4); other > 0; other--) {
+                long at = s.world.chance(0.7) ? burstAt + draw(3_000) : draw(RUN_MILLIS);
+                failLater((first + other) % s.nodes, s.world.pick(MENDABLE), at, 100 + draw(9_000));
+            }
+
+            sendFromNewClients(RUN_MILLIS);
+        });
+    }
+
+    @Test
+    void aNodeThatFallsSilentAsAnOutageEndsIsWaitedFor() {
+        run(() -> {
+            IntStream.rangeClosed(1, 3).forEach(node -> failLater(node, Failure.PAUSE, 0, 12_000));
+            failLater(4, Failure.PAUSE, 11_900, 30_000);
+            s.world.sleep(12_000);
+
+            sendFromNewClients(10_000);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3_000})
+    void aRequestThatHangsInANodeAsItIsRetiredIsWaitedFor(int silentMillis) {
+        s.nodes = 6;
+        run(() -> {
+            s.cluster.process(5).pause();
+            s.world.after(
+                    silentMillis * 1_000L,
+                    () -> s.cluster.site().setLineup(new Lineup(s.nodes, Set.of(), Set.of(5), false), 0));
+
+            sendFromNewClients(8_000);
+        });
+    }
+
+    /** The client meets the node again and again, and loses 2 s each time, which is more than it can make up. */
+    @ParameterizedTest
+    @EnumSource(names = {"CRASH", "CUT_OFF_FROM_PEERS"})
+    void aQueueThatKeepsMeetingARefusingNodeIsWaitedFor(Failure failure) {
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            failLater(3, failure, 0, 120_000);
+            Writer writer = s.clients.newSlowestWriter();
+            long start = now();
+            for (long time = start; time < start + 60_000; time += 250) {
+                s.world.sleep(Math.max(0, time - now()));
+                submit(writer, time);
+            }
+        });
+    }
+
+    @Test
+    void aBodyThatIsStillArrivingHoldsItsWindow() {
+        run(() -> {
+            Writer writer = s.clients.newSlowestWriter();
+            writer.uploadFor(3_400);
+            submit(writer, now());
+        });
+    }
+
+    /** The next coordinator hears two clocks at first, and goes by the slow one. */
+    @Test
+    void aSlowClockHidesNoOutage() {
+        s.nodes = 3;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            int coordinator = s.clients.status().coordinator();
+            int slow = (coordinator + 1) % s.nodes;
+            s.crash(s.cluster.process(slow), 100);
+            s.cluster.process(slow).machine().setClockErrorMillis(-300_000);
+            s.world.sleep(30_000);
+            failLater((coordinator + 2) % s.nodes, Failure.PAUSE, 0, 40_000);
+            failLater(coordinator, Failure.PAUSE, 0, 50_000);
+
+            Writer writer = s.clients.newSlowestWriter();
+            long start = now() + 100;
+            for (long time = start; time < start + 60_000; time += 1_000) {
+                s.world.sleep(Math.max(500, time - now()));
+                submit(writer, time);
+            }
+        });
+    }
+
+    /** Each sends a record for the window that is due next, and half of them do so at the last moment. */
+    private void sendFromNewClients(long forMillis) {
+        long start = now();
+        for (int client = 0; client < forMillis / 250; client++) {
+            long drawn = start + draw((int) forMillis);
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(drawn - s.grace.toMillis()) + 1);
+            long lastMoment = end + s.grace.toMillis() - 20;
+            long sentAt = client % 2 == 0 ? lastMoment : Math.min(drawn, lastMoment);
+            int uploadMillis = client % 5 == 0 ? draw(3_000) : 0;
+            if (sentAt >= start) {
+                senders.add(s.world.fork(() -> {
+                    s.world.sleep(sentAt - now());
+                    Writer writer = s.clients.newSlowestWriter();
+                    writer.uploadFor(uploadMillis);
+                    submit(writer, Math.min(sentAt, end - 1));
+                }));
+            }
+        }
+    }
+
+    private void failLater(int node, Failure failure, long afterMillis, long forMillis) {
+        s.world.after(afterMillis * 1_000, () -> {
+            s.world.logFault(failure + " on node " + node + " for " + forMillis + " ms");
+            failure.strike.accept(s, node);
+        });
+        s.world.after((afterMillis + forMillis) * 1_000, () -> failure.undo(s, node));
+    }
+
+    private void submit(Writer writer, long time) {
+        long sentAt = s.world.millis();
+        if (!writer.submitAt(time).accepts(time)) {
+            late.add("sent at " + sentAt + " and late at " + s.world.millis());
+        }
+    }
+
+    private void run(Runnable script) {
+        s.clock = ClockMode.WALL;
+        s.workload = new Sums(40, 1, 2, false);
+        s.run(() -> {
+            s.world.sleep(20_000);
+            script.run();
+            s.clients.expect("get all verdicts", () -> senders.forEach(CompletableFuture::join));
+            assertThat(late).as("late records").isEmpty();
+        });
+    }
+
+    private int draw(int below) {
+        return s.world.random().nextInt(below);
+    }
+
+    private long now() {
+        return s.clients.watermark().now();
+    }
+}
