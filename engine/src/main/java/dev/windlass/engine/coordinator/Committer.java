@@ -34,7 +34,9 @@ final class Committer {
     private int batchWindows = 1;
 
     Committer(NodeContext node, Roster roster) {
-        this.maxBatchWindows = node.tuning().limit(Limit.BATCH_WINDOWS);
+        this.maxBatchWindows = Math.min(
+                node.tuning().limit(Limit.BATCH_WINDOWS),
+                CommitSizes.batchWindows(node.catalog().aggregates()));
         this.catalog = node.catalog();
         this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
         this.graceMillis = node.settings().grace().toMillis();
@@ -165,8 +167,10 @@ final class Committer {
             next = commitEmptyBelow(
                     index == 0 ? next : commitPasses(next, clusterTime), done.windows()[index], clusterTime);
             Report.Result result = sum(done, finished, index);
-            next = next.withPasses(next.passes()
-                    .plus(result, named(result.totals()), owners.getFirst().build()));
+            List<Commit.Total> totals = named(result.totals());
+            CommitSizes.requireRoomFor(done.windows()[index], totals);
+            next = next.withPasses(
+                    next.passes().plus(result, totals, owners.getFirst().build()));
         }
         batch = null;
         early.noteEnd();

@@ -6,12 +6,17 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Moves old commits out of the control record into pages that never change, and finds them there. */
 final class HistoryPages {
     private static final int CACHED_PAGES = 512;
+
+    /** They take about 15 MB. */
+    private static final int CACHED_TOTALS = 150_000;
+
     private static final StoredFormat<Page> FORMAT = new StoredFormat<>("window history", Page.class, "HistoryPage");
 
     private final Fibers fibers;
@@ -28,7 +33,7 @@ final class HistoryPages {
     }
 
     boolean hasFullPage(History history) {
-        return history.recent().size() > pageCommits;
+        return commitsOfFullPage(history.recent()) > 0;
     }
 
     /**
@@ -43,11 +48,9 @@ final class HistoryPages {
         }
         long nextPage = stored.nextPage();
         List<Commit> recent = stored.recent();
-        while (recent.size() > pageCommits) {
-            List<Commit> page = List.copyOf(recent.subList(0, pageCommits));
-            fibers.await(metadata.compareAndSet(key(nextPage), Metadata.ABSENT, FORMAT.encode(new Page(page))));
-            remember(nextPage++, page);
-            recent = recent.subList(pageCommits, recent.size());
+        while (commitsOfFullPage(recent) > 0) {
+            List<Commit> page = store(nextPage++, List.copyOf(recent.subList(0, commitsOfFullPage(recent))));
+            recent = recent.subList(Math.min(page.size(), recent.size() - 1), recent.size());
         }
         return new History(firstPage, nextPage, List.copyOf(recent), stored.committed(), stored.kept());
     }
@@ -84,6 +87,30 @@ final class HistoryPages {
         return history.recent().stream().filter(match).findFirst();
     }
 
+    /** Returns how many of the first commits make a page, or 0 if they are too few. The latest always stays in the record. */
+    private int commitsOfFullPage(List<Commit> recent) {
+        long bytes = 0;
+        for (int count = 1; count < recent.size(); count++) {
+            bytes += CommitSizes.of(recent.get(count - 1));
+            if (count == pageCommits || bytes >= CommitSizes.PAGE_BYTES) {
+                return count;
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the commits that the page has now. A coordinator of another release may have ended it elsewhere. */
+    private List<Commit> store(long number, List<Commit> commits) {
+        cache.remove(number);
+        if (fibers.await(metadata.compareAndSet(key(number), Metadata.ABSENT, FORMAT.encode(new Page(commits))))) {
+            remember(number, commits);
+            return commits;
+        }
+        List<Commit> found = page(number);
+        // It has expired under a successor, so this coordinator will not store its record.
+        return found.isEmpty() ? commits : found;
+    }
+
     private long lastWindowIn(long number) {
         List<Commit> page = page(number);
         return page.isEmpty() ? Long.MIN_VALUE : page.getLast().last();
@@ -103,9 +130,14 @@ final class HistoryPages {
 
     private void remember(long number, List<Commit> page) {
         cache.put(number, page);
-        if (cache.size() > CACHED_PAGES) {
-            cache.pollFirstEntry();
+        long totals = cache.values().stream().mapToLong(HistoryPages::totalsIn).sum();
+        while (cache.size() > CACHED_PAGES || (cache.size() > 1 && totals > CACHED_TOTALS)) {
+            totals -= totalsIn(Objects.requireNonNull(cache.pollFirstEntry()).getValue());
         }
+    }
+
+    private static long totalsIn(List<Commit> page) {
+        return page.stream().mapToLong(commit -> commit.totals().size()).sum();
     }
 
     private static String key(long page) {
