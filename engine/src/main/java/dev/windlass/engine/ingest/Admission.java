@@ -15,7 +15,8 @@ import java.util.function.ToLongFunction;
  *
  * <p>A window waits for the batches that were turned away, and room comes free only when a window closes or a pass takes
  * from the next one. So room goes to the earliest windows first, or later ones would take it and wait for ever behind those that they keep out.
- * A batch ranks by the first window that waits for it: that of its first record, or an earlier one that its sender keeps open.
+ * A batch ranks by the first window that waits for it: that of its first record, or an earlier one that its sender keeps open or
+ * may have records for.
  */
 public final class Admission {
     /** Prepared loops and messages take some multiples of the input itself. */
@@ -29,6 +30,7 @@ public final class Admission {
     private final Outstanding outstanding;
     private final Credit credit;
     private final KeyRoom keyRoom;
+    private final QueueHeads queueHeads;
     private final Reservation reservation;
 
     /** {@code logs} gives the open input logs of this node. */
@@ -38,6 +40,7 @@ public final class Admission {
         this.outstanding = outstanding;
         this.reservation = node.memory().openGauge(Use.INPUT);
         this.credit = new Credit(node, outstanding);
+        this.queueHeads = new QueueHeads(node);
         this.keyRoom = new KeyRoom(node, () -> logs.get().size());
     }
 
@@ -105,6 +108,9 @@ public final class Admission {
 
     private long firstWaitingWindow(Submission submission, List<Part> parts) {
         long own = parts.getFirst().firstWindow();
+        if (queueHeads.isAwaited(submission.key(), parts)) {
+            return node.view().progress().firstOpen();
+        }
         Long heldTime = submission.heldTime();
         if (heldTime == null) {
             return own;
@@ -155,8 +161,12 @@ public final class Admission {
                                 && sum(log -> log.backlog().bytes(firstOpen)) <= NEXT_WINDOW_ROOMS * room))) {
             return;
         }
-        // A window that does not fit would gain nothing by waiting for this batch.
-        outstanding.noteRefused(key, Math.max(window, firstOpen + 1), next ? 0 : Backlog.bytesOf(parts));
+        if (!next && queueHeads.noteKeptOut(key, parts)) {
+            outstanding.noteRefused(key, firstOpen, 0);
+        } else {
+            // A window that does not fit would gain nothing by waiting for this batch.
+            outstanding.noteRefused(key, Math.max(window, firstOpen + 1), next ? 0 : Backlog.bytesOf(parts));
+        }
         throw overloaded("is full of input for open windows, and has room again when one closes");
     }
 

@@ -3,7 +3,9 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.simulation.workload.Components;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** What a node holds of input before it runs, besides its backlog, has bounds too. */
@@ -30,6 +32,30 @@ class WaitingInputTest {
 
             s.clients.publish(1);
             s.clients.verify(2);
+        });
+    }
+
+    @Test
+    void aRecordThatIsQueuedBehindBatchesOfTheNextWindowIsNotLateForLackOfRoom() {
+        Scenario s = new Scenario(1);
+        s.nodes = 1;
+        s.partitions = 1;
+        s.clock = ClockMode.WALL;
+        s.windowMillis = 60_000;
+        s.grace = Duration.ofSeconds(5);
+        s.memoryBytes = 1 << 20;
+        s.workload = new Components(ComponentsJob.CONTRACTION, 2_000);
+        s.run(() -> {
+            long now = s.clients.watermark().now();
+            long next = now / s.windowMillis + 1;
+            long end = next * s.windowMillis;
+            s.world.sleep(end - now);
+            for (int batch = 0; batch < 30; batch++) {
+                s.submit(next, 500);
+            }
+
+            assertThat(s.clients.refusals()).isPositive();
+            assertThat(s.clients.writer().submitAt(end - 1).accepts(end - 1)).isTrue();
         });
     }
 
