@@ -44,7 +44,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private final Map<TopicPartition, Long> starts;
     private final Leaders leaders;
 
-    /** As the callbacks have told it. Under the newer group protocol, the consumer's own set changes on another thread. */
+    /** As the callbacks have told it. Other threads count it. */
     private final Set<TopicPartition> assigned = ConcurrentHashMap.newKeySet();
 
     private final Map<TopicPartition, Feed> feeds = new HashMap<>();

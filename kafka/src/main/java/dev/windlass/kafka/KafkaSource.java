@@ -138,14 +138,8 @@ public final class KafkaSource {
                     });
                 }
             }
-            if (!consumer.subscription().isEmpty()) {
-                tolerating(closer, () -> {
-                    // Only a poll tells a source that it has lost its partitions meanwhile.
-                    feeds.fetch();
-                    settle(feeds);
-                    feeds.commit();
-                });
-            }
+            settle(feeds);
+            tolerating(closer, feeds::commit);
         } catch (WindlassException e) {
             throw e.status() == HttpURLConnection.HTTP_PRECON_FAILED ? commits.otherCluster() : e;
         }
@@ -225,14 +219,13 @@ public final class KafkaSource {
                 ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE,
                 // This bounds how long a new partition goes unread.
                 ConsumerConfig.METADATA_MAX_AGE_CONFIG, 2_000));
-        Object protocol = settings.kafka()
-                .getOrDefault(ConsumerConfig.GROUP_PROTOCOL_CONFIG, ConsumerConfig.DEFAULT_GROUP_PROTOCOL);
-        if (protocol.toString().strip().equalsIgnoreCase(GroupProtocol.CLASSIC.name())) {
-            // This bounds how long a crashed member's partitions go unread. Under the newer protocol, the broker sets
-            // it.
-            config.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
-        }
+        // This bounds how long a crashed member's partitions go unread.
+        config.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
         config.putAll(settings.kafka());
+        // Under the newer protocol, a member that has been put out commits as no member at all. Kafka takes that while
+        // the group is empty, so a source that wakes from a pause could move the offsets back.
+        config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
+        config.remove(ConsumerConfig.GROUP_REMOTE_ASSIGNOR_CONFIG);
         // The promises depend on these, so they cannot be overridden.
         config.put(ConsumerConfig.GROUP_ID_CONFIG, settings.group());
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);

@@ -11,11 +11,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 
 /** Each link counts once, and windows close in time, while Kafka keeps its records. */
@@ -109,6 +113,34 @@ class KafkaSourceTest extends SourceFixture {
 
         await(() -> committedOffsets() == 9);
         assertThat(cluster.accepted()).isEqualTo(ids(9));
+    }
+
+    /** Only the classic protocol refuses every commit of a member that has been put out. */
+    @Test
+    void aGroupOfTheNewerProtocolGoesOnUnderTheClassicOne() throws Exception {
+        kafka.remove("heartbeat.interval.ms");
+        kafka.putAll(Map.of(
+                "group.protocol",
+                "consumer",
+                "group.remote.assignor",
+                "uniform",
+                "group.id",
+                group,
+                "enable.auto.commit",
+                false));
+        try (var earlier = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+            earlier.subscribe(List.of(topic));
+            await(() -> earlier.poll(Duration.ofMillis(50)).isEmpty()
+                    && !earlier.assignment().isEmpty());
+        }
+        produce(0, 0, 5, 0);
+
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() == 5);
+        assertThat(admin.describeConsumerGroups(List.of(group)).all().get().values())
+                .extracting(ConsumerGroupDescription::type)
+                .containsExactly(GroupType.CLASSIC);
     }
 
     @Test

@@ -77,16 +77,12 @@ abstract class SourceFixture {
         broker = new Broker();
     }
 
-    Map<String, Object> groupSettings() {
-        return Map.of("heartbeat.interval.ms", 100);
-    }
-
     @BeforeEach
     void createTopic(TestInfo test) throws Exception {
         topic = test.getTestMethod().orElseThrow().getName();
         group = topic;
         kafka.put("bootstrap.servers", broker.bootstrapServers());
-        kafka.putAll(groupSettings());
+        kafka.put("heartbeat.interval.ms", 100);
         cluster = new ModelCluster();
         admin = Admin.create(kafka);
         createTopicAndProducer();

@@ -142,7 +142,7 @@ record Control(Backend backend) {
                 backend.node().id(),
                 System.currentTimeMillis(),
                 clusterTime.isPresent() ? clusterTime.getAsLong() : null,
-                SameCluster.idOf(backend).orElse(null),
+                new SameCluster(backend).id().orElse(null),
                 call.user(),
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),
@@ -156,7 +156,6 @@ record Control(Backend backend) {
     }
 
     void watermark(Call call, Reply reply) {
-        SameCluster.require(call, backend);
         long time = call.jsonField("time", value -> JsonValues.time("time", value));
         backend.engine().advanceWatermark(time);
         reply.json(Map.of("time", time));

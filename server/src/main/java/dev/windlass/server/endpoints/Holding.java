@@ -18,7 +18,6 @@ record Holding(Backend backend) {
     private static final Duration MAX_TTL = Duration.ofHours(1);
 
     void hold(Call call, Reply reply) {
-        SameCluster.require(call, backend);
         String name = call.argument(Holding::checkName);
         long time = call.requiredParameter("time", Times::parseMillis);
         backend.engine().hold(name, time, call.requiredParameter("ttl", Holding::parseTtl));

@@ -58,6 +58,7 @@ public final class Routes {
 
         Ingest ingest = new Ingest(backend);
         Control control = new Control(backend);
+        SameCluster sameCluster = new SameCluster(backend);
         Holding holding = new Holding(backend);
         Windows windows = new Windows(backend, waits);
         Accounts accounts = new Accounts(backend);
@@ -75,10 +76,10 @@ public final class Routes {
                 get("/openapi.json", PUBLIC, pages, Pages::openApi),
                 get("/health", PUBLIC, probes, new Health(backend)::answer),
                 get("/metrics", ANY_ROLE, controls, control::metrics),
-                post("/v1/links", INGEST, writes, ingest::links)
+                post("/v1/links", INGEST, writes, sameCluster.guarding(ingest::links))
                         .taking("until", "denied")
                         .withBody(),
-                post("/v1/records", INGEST, writes, ingest::records)
+                post("/v1/records", INGEST, writes, sameCluster.guarding(ingest::records))
                         .taking("until")
                         .withBody(),
                 get("/v1/job", ANY_ROLE, controls, jobs::describe),
@@ -86,8 +87,10 @@ public final class Routes {
                 post("/v1/job/resume", ADMIN, controls, jobs::resume),
                 get("/v1/stores/{store}", READ, exports, jobs::export).taking("window", "at"),
                 get("/v1/stores/{store}/entry", READ, reads, jobs::entry).taking(jobs::entryParameters),
-                post("/v1/watermark", INGEST, controls, control::watermark).withBody(),
-                post("/v1/holds/{name}", INGEST, controls, holding::hold).taking("time", "ttl"),
+                post("/v1/watermark", INGEST, controls, sameCluster.guarding(control::watermark))
+                        .withBody(),
+                post("/v1/holds/{name}", INGEST, controls, sameCluster.guarding(holding::hold))
+                        .taking("time", "ttl"),
                 delete("/v1/holds/{name}", INGEST, controls, holding::release),
                 post("/v1/clock", ADMIN, controls, control::clock).withBody(),
                 get("/v1/status", ANY_ROLE, controls, control::status),

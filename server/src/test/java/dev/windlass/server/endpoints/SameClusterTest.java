@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SameClusterTest extends ServedInMemory {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            /v1/links     | text/csv         | 1,2,0
             /v1/watermark | application/json | {"time": 60000}
             """)
     void aWriteThatNamesAnotherClusterIsRefused(String target, String type, String body) throws IOException {
