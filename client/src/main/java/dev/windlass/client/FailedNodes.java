@@ -61,13 +61,30 @@ public final class FailedNodes {
         failed.computeIfAbsent(node, _ -> new Failed()).standing = standingAfter(failure);
     }
 
-    private void check(URI node, Failed known) {
+    /** Asks a node now, and waits for its answer. */
+    boolean answers(URI node) {
+        try {
+            askHealth(node);
+            return true;
+        } catch (IOException _) {
+            return false;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    private void askHealth(URI node) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(node.toString().replaceAll("/+$", "") + "/health"))
                 .build();
+        Exchanges.begin(http, request, BodyHandlers.ofInputStream(), timeout)
+                .body()
+                .close();
+    }
+
+    private void check(URI node, Failed known) {
         try {
-            Exchanges.begin(http, request, BodyHandlers.ofInputStream(), timeout)
-                    .body()
-                    .close();
+            askHealth(node);
             noteAnswer(node);
         } catch (IOException e) {
             noteStillFailing(known, standingAfter(e));

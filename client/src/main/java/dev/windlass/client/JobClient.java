@@ -48,7 +48,7 @@ public final class JobClient {
 
     /** Returns a store as CSV under a header. Reading throws if the reply is cut short. */
     public InputStream export(String store, long window) {
-        return transport.stream(Call.get("/v1/stores/" + Call.escape(store)).with("window", window));
+        return transport.export(Call.get("/v1/stores/" + Call.escape(store)).with("window", window));
     }
 
     /** Drops the window that is running, and starts no other until {@link #resume}. Input is still accepted. */

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -24,8 +25,8 @@ import tools.jackson.databind.JsonNode;
 final class Transport implements AutoCloseable {
     private static final int OVERLOADED = 429;
 
-    /** 502 and 504 come from a proxy whose node is gone. */
-    private static final Set<Integer> ASK_AGAIN = Set.of(OVERLOADED, 502, 503, 504);
+    /** 408 ends a body that came too slowly. 502 and 504 come from a proxy whose node is gone. */
+    private static final Set<Integer> ASK_AGAIN = Set.of(408, OVERLOADED, 502, 503, 504);
 
     private static final Set<Integer> FROM_PROXY = Set.of(502, 504);
 
@@ -93,7 +94,16 @@ final class Transport implements AutoCloseable {
         return exchange(() -> call, body -> body);
     }
 
+    /** Like {@link #stream}, for a reply that gives way to windows. It may pause while its node answers other calls. */
+    InputStream export(Call call) {
+        return exchange(() -> call, body -> body, failed::answers);
+    }
+
     private <T> T exchange(Supplier<Call> attempts, BodyReader<T> reader) {
+        return exchange(attempts, reader, _ -> false);
+    }
+
+    private <T> T exchange(Supplier<Call> attempts, BodyReader<T> reader, Predicate<URI> isAtWork) {
         long start = System.nanoTime();
         int timeouts = 0;
         UUID id = UUID.randomUUID();
@@ -115,7 +125,8 @@ final class Transport implements AutoCloseable {
                 HttpResponse<InputStream> response = send(
                         call.asAttempt(id, attempt),
                         node.url,
-                        options.attemptTimeout().multipliedBy(1L << doublings));
+                        options.attemptTimeout().multipliedBy(1L << doublings),
+                        isAtWork);
                 InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
                 failed.noteAnswer(node.url);
@@ -146,20 +157,21 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    private HttpResponse<InputStream> send(Call call, URI url, Duration timeout) throws IOException {
+    private HttpResponse<InputStream> send(Call call, URI url, Duration timeout, Predicate<URI> isAtWork)
+            throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.target()));
         call.headers().forEach(request::header);
         Optional.ofNullable(clusterId).ifPresent(id -> request.header("Windlass-Cluster", id));
         byte[] body = call.body();
         WatchedUpload upload = new WatchedUpload(body == null ? new byte[0] : body);
         request.method(call.method(), body == null ? BodyPublishers.noBody() : upload);
-        Duration silence = timeout.plus(call.hold());
+        Silence silence = new Silence(timeout.plus(call.hold()), () -> isAtWork.test(url));
         try {
             return Exchanges.begin(
                     http,
                     login.authorized(request),
                     _ -> new WatchedBody(silence),
-                    () -> upload.movedAtNanos() + silence.toNanos());
+                    () -> silence.deadline(upload.busyUntilNanos()));
         } catch (InterruptedException e) {
             throw WindlassException.interrupted(e);
         }

@@ -6,7 +6,6 @@ import java.io.InterruptedIOException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +30,7 @@ final class WatchedBody extends InputStream implements HttpResponse.BodySubscrib
     /** The failure is null if the body is whole. */
     private record End(@Nullable IOException failure) implements Arrival {}
 
-    private final Duration timeout;
+    private final Silence silence;
     private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
     private List<ByteBuffer> buffers = List.of();
@@ -39,8 +38,8 @@ final class WatchedBody extends InputStream implements HttpResponse.BodySubscrib
     private int piecesTaken;
     private volatile @Nullable End end;
 
-    WatchedBody(Duration timeout) {
-        this.timeout = timeout;
+    WatchedBody(Silence silence) {
+        this.silence = silence;
     }
 
     @Override
@@ -106,8 +105,15 @@ final class WatchedBody extends InputStream implements HttpResponse.BodySubscrib
 
     private void take() {
         try {
-            switch (arrivals.poll(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-                case null -> abandon(new HttpTimeoutException("the reply stopped for " + timeout.toMillis() + " ms"));
+            long since = System.nanoTime();
+            Arrival next = arrivals.poll();
+            for (long left; next == null && (left = silence.deadline(since) - System.nanoTime()) > 0; ) {
+                next = arrivals.poll(left, TimeUnit.NANOSECONDS);
+            }
+            switch (next != null ? next : arrivals.poll()) {
+                case null ->
+                    abandon(new HttpTimeoutException("the reply stopped for "
+                            + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since) + " ms"));
                 case End last -> end = last;
                 case Piece piece -> {
                     buffers = piece.buffers();

@@ -3,19 +3,28 @@ package dev.windlass.client;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.Flow;
 
 /** A request's body that notes when the connection last took a piece of it, so that a slow line is not taken for a silent node. */
 final class WatchedUpload implements BodyPublisher {
+    private static final Duration LONGEST_DRAIN = Duration.ofSeconds(30);
+
     private final BodyPublisher body;
-    private volatile long movedAtNanos = System.nanoTime();
+    private final long startNanos = System.nanoTime();
+    private volatile long movedAtNanos = startNanos;
 
     WatchedUpload(byte[] bytes) {
         this.body = BodyPublishers.ofByteArray(bytes);
     }
 
-    long movedAtNanos() {
-        return movedAtNanos;
+    /**
+     * Returns when the line may have carried all that the connection has taken. What waits in the socket cannot be seen, and on
+     * a slow line takes up to as long again as the pieces before it.
+     */
+    long busyUntilNanos() {
+        long moved = movedAtNanos;
+        return moved + Math.min(moved - startNanos, LONGEST_DRAIN.toNanos());
     }
 
     @Override

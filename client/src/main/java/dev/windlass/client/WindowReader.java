@@ -182,7 +182,7 @@ public final class WindowReader {
     /** Returns an export as the node sends it, with its header. */
     public InputStream csv(Export export) {
         String window = "/v1/windows/" + summary.window();
-        return transport.stream(
+        return transport.export(
                 switch (export) {
                     case LABELS -> Call.get("/v1/labels").with("window", summary.window());
                     case MERGES -> Call.get(window + "/merges");
@@ -192,7 +192,7 @@ public final class WindowReader {
 
     /** Returns every account's label as a Parquet file, with the text columns {@code account} and {@code label}. */
     public InputStream labelsAsParquet() {
-        return transport.stream(
+        return transport.export(
                 Call.get("/v1/labels").with("window", summary.window()).with("format", "parquet"));
     }
 

@@ -270,6 +270,25 @@ class WindlassClientTest {
         }
     }
 
+    @Test
+    void anExportWaitsWhileItsNodeAnswersOtherCalls() {
+        first.reply(200, "{\"window\": 7}");
+        second.healthy = true;
+        second.trickle(List.of("account,label\n1,1\n"), QUICK.attemptTimeout().plusSeconds(1));
+
+        try (Stream<WindowReader.Label> labels = client.latest().labels()) {
+            assertThat(labels).hasSize(1);
+        }
+    }
+
+    @Test
+    void aBodyThatArrivedTooSlowlyIsSentAgain() {
+        first.askAgain(408, 0);
+        second.reply(200, VERDICT);
+
+        assertThat(client.send(BATCH).accepted()).isOne();
+    }
+
     private static String statusWith(FakeNode... nodes) {
         List<String> entries = Stream.of(nodes)
                 .map(node -> "{\"url\": \"" + node.url() + "\"}")
