@@ -182,7 +182,17 @@ final class AccountColumns {
     private boolean couldBeAnEnd(int column, int end) {
         boolean label = body.holdsLabels(column) && (columns.holdsNumbers(column) || body.shared(end, column) == 0);
         boolean offset = body.mostly(column, value -> value.matches("[-+][01][0-9][034][05]"));
-        return !label && !offset && !holdsFractions(column) && !cannotBeAnEnd(column) && !isTheTime(column);
+        // With --window or --time-unit the user has said that there are times, and a last column of numbers holds them.
+        boolean saidTime = (timing == Timing.EXPECTED || layout.options().timeScale != null)
+                && columns.of(Role.TIME) == Columns.NONE
+                && column == columns.available() - 1
+                && columns.holdsNumbers(column);
+        return !label
+                && !offset
+                && !saidTime
+                && !holdsFractions(column)
+                && !cannotBeAnEnd(column)
+                && !isTheTime(column);
     }
 
     /** Phone and account numbers have as many digits as a Unix time, so these count only if nothing else is the time. */

@@ -44,6 +44,7 @@ final class Dates {
     private static final String CLOCK = "[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]+)?)?( ?[AaPp][Mm]\\b)?";
     private static final Pattern TIME_OF_DAY = Pattern.compile(CLOCK + "( ?(Z|UTC|[-+][0-9]{2}(:?[0-9]{2})?))?");
     private static final Pattern CLOCK_IN_DATE = Pattern.compile("(?<![-+0-9])" + CLOCK);
+    private static final Pattern STAND_IN_DATE = Pattern.compile("^(1970-01-01|1900-01-01|1899-12-3[01])[T ]");
     private static final Pattern MIDNIGHT = Pattern.compile("0?0:00(:00(\\.0+)?)?|12:00(:00(\\.0+)?)? ?[Aa][Mm]");
     private static final Pattern ZONE_NAME = Pattern.compile("(.*[0-9Mm]) ([A-Za-z]+/[-+/\\w]+|[A-Z]{2,4}T)");
 
@@ -131,6 +132,11 @@ final class Dates {
 
     static boolean looksLikeTimeOfDay(String value) {
         return TIME_OF_DAY.matcher(value.replace('\u202f', ' ')).matches();
+    }
+
+    /** Spreadsheets and data frames put the first day that they know before a time of day. */
+    static String withoutStandInDate(String time) {
+        return STAND_IN_DATE.matcher(time).replaceFirst("");
     }
 
     static boolean looksLikeDigitsOfClock(String value) {

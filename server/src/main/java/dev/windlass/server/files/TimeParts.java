@@ -79,8 +79,11 @@ final class TimeParts {
 
     private boolean couldHoldTimesOfDay(int column) {
         String name = Role.plain(columns.nameOf(column));
-        boolean digits = NAME_OF_A_CLOCK.matcher(name).matches() && body.mostly(column, Dates::looksLikeDigitsOfClock);
-        return !NAME_OF_A_SPAN.matcher(name).matches() && (digits || body.mostly(column, Dates::looksLikeTimeOfDay));
+        boolean named = NAME_OF_A_CLOCK.matcher(name).matches()
+                && body.mostly(column, Sample::hasDigit)
+                && !holdsMoments(column)
+                && !body.mostly(column, Dates::looksLikeDate);
+        return !NAME_OF_A_SPAN.matcher(name).matches() && (named || body.mostly(column, Dates::looksLikeTimeOfDay));
     }
 
     /** A duration looks the same, so the column must be named as the date's time, or follow the date with no other name. */
@@ -102,7 +105,7 @@ final class TimeParts {
     /** A column that has only a part of the time gives way to one that may have more. */
     private void refuseOtherTimes() {
         boolean onlyDays = body.mostly(time, Dates::looksLikeWholeDay) && columns.of(Role.TIME_OF_DAY) == Columns.NONE;
-        boolean noDays = body.mostly(time, Dates::looksLikeDigitsOfClock);
+        boolean noDays = body.mostly(time, TimeParts::lacksItsDay);
         List<Integer> fuller =
                 columns.free(column -> (noDays && holdsDays(column)) || (onlyDays && holdsMoments(column)));
         if (!fuller.isEmpty()) {
@@ -112,6 +115,12 @@ final class TimeParts {
                             columns.describe(fuller),
                             noDays ? ", or name the date with --time and the time of day with --time-of-day" : ""));
         }
+    }
+
+    private static boolean lacksItsDay(String time) {
+        return Sample.isNumber(time)
+                ? !TimeScale.looksLikeUnixTime(time) && !Dates.looksLikeDigitsOfDate(time)
+                : !Dates.withoutStandInDate(time).equals(time);
     }
 
     private boolean holdsMoments(int column) {

@@ -171,6 +171,8 @@ class TimeColumnTest {
     @CsvSource(delimiter = '|', textBlock = """
             src,dst,date,time;1,2,2024-03-15,153000                        | --time-of-day | --time date --time-of-day time
             src,dst,date,hhmm;1,2,2024-03-15,1530;3,4,2024-03-15,930       | --time-of-day | --time-of-day hhmm
+            src,dst,date,time;1,2,2024-03-15,1970-01-01 15:30:00           | --time-of-day | --time date --time-of-day time
+            src,dst,date,txn_hour;1,2,2024-03-15,15.30.00                  | --time-of-day | --time-of-day txn_hour
             src,dst,Uhrzeit,Datum;1,2,15:30,15.03.2024                     | --time-of-day | --time-of-day Uhrzeit
             src,dst,date,start,end;1,2,2024-03-15,15:30,16:00              | --time-of-day | --time-of-day start
             src,dst,date,executed_at;1,2,2024-03-15,2024-03-15 15:30       | 'executed_at' | --time executed_at
