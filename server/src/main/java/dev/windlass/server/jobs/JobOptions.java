@@ -1,5 +1,7 @@
 package dev.windlass.server.jobs;
 
+import dev.windlass.server.CommandFailure;
+import dev.windlass.server.text.Excerpts;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -13,8 +15,12 @@ public final class JobOptions {
     @Option(names = "--jar", paramLabel = "J", description = "The jar that holds the job's class and its libraries.")
     private @Nullable Path jar;
 
-    @Option(names = "--param", paramLabel = "NAME=VALUE", description = "A setting for the job. May be repeated.")
-    private Map<String, String> parameters = new TreeMap<>();
+    @Option(
+            names = "--param",
+            paramLabel = "NAME=VALUE",
+            mapFallbackValue = Option.NULL_VALUE,
+            description = "A setting for the job. May be repeated. NAME alone drops one that a cluster has stored.")
+    private Map<String, @Nullable String> parameters = new TreeMap<>();
 
     @Option(
             names = "--max-supersteps",
@@ -24,7 +30,14 @@ public final class JobOptions {
 
     /** Returns a job with these options, and with those of {@code base} for what was left out. */
     public JobSpec over(JobSpec base, String name) {
-        SortedMap<String, String> all = new TreeMap<>(parameters.isEmpty() ? base.parameters() : parameters);
+        SortedMap<String, String> all = new TreeMap<>(base.parameters());
+        parameters.forEach((parameter, value) -> {
+            if (value != null) {
+                all.put(parameter, value);
+            } else if (all.remove(parameter) == null) {
+                throw new CommandFailure("--param " + Excerpts.quote(parameter) + " needs a value, as in NAME=VALUE");
+            }
+        });
         return new JobSpec(
                 name,
                 jar == null ? base.jar() : jar.toAbsolutePath().normalize().toString(),
