@@ -54,6 +54,10 @@ final class LoadOptions {
             description = "Reads not to make, of: ${COMPLETION-CANDIDATES}.")
     Set<ReadKind> skippedReads = EnumSet.noneOf(ReadKind.class);
 
+    /**
+     * Checks a cluster whose deny-list must not be touched. It is off because the deny-list's promises then go
+     * unchecked. Nothing was measured. See journal/outside-checker.md.
+     */
     @Option(names = "--skip-deny-list", description = "Leaves the deny-list alone.")
     boolean skipDenyList;
 

@@ -14,6 +14,11 @@ import java.util.function.Function;
 /** The jobs that keep components. Their stored state differs, so a cluster keeps the job that it started with. */
 @SuppressWarnings("ImmutableEnumChecker") // Jobs hold no state.
 public enum ComponentsJob implements Job {
+    /**
+     * Takes about three fewer supersteps on an easy window. It is not the default because contraction takes a third of
+     * the CPU and a fifth of the heap, has no windows of hundreds of supersteps, and can explain a merge. Choose it
+     * only to compare the two. See journal/propagation-or-contraction.md.
+     */
     PROPAGATION(new Propagation(), Propagation::reader),
     CONTRACTION(new Contraction(), Contraction::reader);
 

@@ -18,6 +18,11 @@ import picocli.CommandLine.Option;
         name = "manual",
         description = "Times one window at a time on the manual clock, beside a one-thread union-find.")
 public final class ManualCommand extends ManualClockCommand {
+    /**
+     * Saves the time and memory of the one-thread union-find, by amounts that were not measured. It is off because that
+     * comparison is what this benchmark is for. Turn it on when only the engine's own time is wanted. See journal/cost-
+     * of-a-window.md.
+     */
     @Option(
             names = "--no-union-find",
             description = "Leaves the union-find out of the comparison. Answers are still checked.")

@@ -230,7 +230,9 @@ public final class LocalRunner implements AutoCloseable {
     /**
      * How a job is run.
      *
-     * @param restoreAtEverySuperstep saves the loop before each step, drops it and restores it, as a crash would
+     * @param restoreAtEverySuperstep saves the loop before each step, drops it and restores it, as a crash would. That finds
+     *     state which a job keeps in the wrong place. It is off because of the copying, which was not measured: turn it on in
+     *     tests. See journal/cache-lost-in-a-cut.md.
      * @param keptWindows how many of the latest windows can be read
      * @param pageBytes the most that the state may take; past that a window fails, and the runner can only be closed
      */

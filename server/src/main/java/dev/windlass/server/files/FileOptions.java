@@ -62,6 +62,11 @@ public final class FileOptions {
     @Option(names = "--allow-id", paramLabel = "ID", description = "An account that looks like a placeholder, as NA.")
     Set<String> allowedIds = new HashSet<>();
 
+    /**
+     * Reads accounts that look like placeholders or reformatted numbers. It is off because a NULL that is taken for an
+     * account joins all its rows into one ring. Turn it on if every id in the file is meant as it is spelled. It bears
+     * on meaning, so there is no figure. See journal/guessing-less.md.
+     */
     @Option(names = "--literal-ids", description = "Take every id as it is spelled, even NULL or 7.0.")
     boolean literalIds;
 
@@ -72,6 +77,11 @@ public final class FileOptions {
     @Nullable
     Separator separator;
 
+    /**
+     * Reads files that escape with backslashes. It is off because a backslash is an ordinary character in RFC 4180, and
+     * telling the two apart would be a guess. Turn it on for such a file. It bears on meaning, so there is no figure.
+     * See journal/guessing-less.md.
+     */
     @Option(names = "--backslash-escapes", description = "Read \\\" as a quote, and \\\\ as a backslash.")
     boolean backslashEscapes;
 

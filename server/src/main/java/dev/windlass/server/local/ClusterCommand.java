@@ -46,6 +46,11 @@ public final class ClusterCommand implements Callable<Integer> {
             description = "Node I takes 10 ports from P + 10 I, and serves HTTP on the first. Default: 7400.")
     private @Nullable Integer port;
 
+    /**
+     * Tries TLS, tokens and the audit log on one machine. It is off because only this machine reaches a local cluster,
+     * and loading took about 40% longer with TLS at full size. Turn it on if others use the machine, or to rehearse a
+     * secured cluster. See journal/tls-between-nodes.md, and journal/figures-of-earlier-builds.md for the figure.
+     */
     @Option(names = "--secure", description = "Uses TLS and tokens, from now on. They are made in DIR/credentials.")
     private boolean secure;
 

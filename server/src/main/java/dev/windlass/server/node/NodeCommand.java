@@ -93,6 +93,11 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--bind", paramLabel = "ADDRESS", description = "Where to listen. Default: 127.0.0.1.")
     private String bind = "127.0.0.1";
 
+    /**
+     * Gains TLS, tokens and the audit log. It is off only because the folder has to be made first, and a node beyond
+     * loopback does not start without it. Loading took about 40% longer with it. See journal/tls-between-nodes.md, and
+     * journal/figures-of-earlier-builds.md for the figure.
+     */
     @Option(
             names = "--credentials",
             paramLabel = "DIR",
@@ -102,6 +107,11 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     private AuditOptions audit = new AuditOptions();
 
+    /**
+     * Saves the cost of TLS, with which loading took about 40% longer. It is off because whoever reaches a port can
+     * then change everything. Turn it on only for measurements on a closed network. See journal/tls-between-nodes.md,
+     * and journal/figures-of-earlier-builds.md for the figure.
+     */
     @Option(
             names = "--unprotected",
             description =
@@ -127,6 +137,11 @@ public final class NodeCommand implements Callable<Integer> {
             description = "From this many nodes on, messages travel through a grid. Default: 40.")
     private int gridFromNodes = Tuning.defaults().gridFromNodes();
 
+    /**
+     * A failure then repeats fewer supersteps, by an amount that was not measured. It is off because loops are saved
+     * every few seconds anyway, and each cut added about 0.33 s on eight nodes. Turn it on to measure or test cuts. See
+     * journal/figures-of-earlier-builds.md.
+     */
     @Option(
             names = "--cut-every",
             paramLabel = "N",

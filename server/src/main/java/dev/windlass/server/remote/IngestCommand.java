@@ -34,6 +34,11 @@ public final class IngestCommand extends RemoteCommand {
     @Parameters(paramLabel = "FILE", arity = "1..*", description = LinkFile.DESCRIPTION)
     private List<String> files;
 
+    /**
+     * Lets later links join the file's last window. It is off so that the command ends with all its links published.
+     * Turn it on if another file or live traffic follows. It bears on meaning, so there is no figure. See journal/one-
+     * early-row-blocks-go-live.md for the way from a backfill to live traffic.
+     */
     @Option(names = "--keep-open", description = "On the manual clock, leave the last window open for more links.")
     private boolean keepOpen;
 
@@ -44,6 +49,11 @@ public final class IngestCommand extends RemoteCommand {
             description = "How long to retry a batch. Default: 10m.")
     private Duration patience;
 
+    /**
+     * Sends records that would be taken for a changed copy of an earlier file. It is off because they would then count
+     * twice. Turn it on if the file only happens to start like another. It bears on meaning, so there is no figure. See
+     * journal/records-counted-twice-or-lost.md.
+     */
     @Option(names = "--as-new", description = "Count a job's records even if a file that starts alike was sent before.")
     private boolean asNew;
 

@@ -74,6 +74,11 @@ public final class KafkaCommand extends RemoteCommand {
             description = "Properties for Kafka's clients, such as TLS and SASL.")
     private @Nullable Path config;
 
+    /**
+     * Publishes a quiet topic's last window without waiting for later links. It is off because it closes windows by the
+     * present time, which would make the rest of a replay late. Turn it on if the topic is fed as things happen. The
+     * gain was not measured. See journal/kafka-batches.md.
+     */
     @Option(
             names = "--live",
             description = "On the manual clock, close windows as time passes, also when no links arrive.")
@@ -100,6 +105,10 @@ public final class KafkaCommand extends RemoteCommand {
             description = "How long a window waits for a lagging partition. Default: 5m.")
     private Duration maxHold;
 
+    /**
+     * Shows lag and dead letters, which no node sees. It is off because it opens a port that takes no token. Turn it on
+     * wherever Prometheus runs. Its cost was not measured. See journal/kafka-monitoring.md.
+     */
     @Option(names = "--metrics-port", paramLabel = "P", description = "Serve GET /metrics for Prometheus on this port.")
     private @Nullable Integer metricsPort;
 

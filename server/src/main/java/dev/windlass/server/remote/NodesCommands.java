@@ -66,6 +66,11 @@ public final class NodesCommands {
     }
 
     abstract static class Step extends Waiting {
+        /**
+         * Frees the terminal during a step that may take hours, and makes the step no faster. It is off so that a
+         * script does not take a machine away too soon. Turn it on if "nodes wait" follows. Nothing was measured. See
+         * journal/changing-nodes.md.
+         */
         @Option(names = "--no-wait", description = "Returns once the step is stored. The cluster goes on by itself.")
         private boolean noWait;
 
