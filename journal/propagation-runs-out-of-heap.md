@@ -17,6 +17,7 @@ the changes to the state and their encoded copies were unknown to it.
   `HeapGuard` looks at the heap after each further 200th. If old objects fill 88%, it has the garbage collected. If 82% is still
   needed, the window fails with the message that it had before. A loop within its own part of the account goes on to 92%, so that calls cannot stop it.
 - A loop's state is dropped at its finish, before its changes are copied.
+- Input that waits in scratch space, as after a restart with less memory, is read back only after a check for room.
 - Large cuts and changes are encoded one partition at a time, each after a check for room.
 
 **What I weighed and left.** Counting each allocation in the account is exact for growth, but nothing says when a temporary batch dies, so
@@ -24,8 +25,7 @@ a job that makes one for each parcel would have failed for garbage. Weak referen
 simulation would no longer repeat itself. Going by all used heap, young objects included, would have forced full collections in ordinary
 windows, since the collector lets the young part grow into whatever is free.
 
-**Still open.** Calls do not give way to what only the guard sees, so a crowd of calls beside a loop that is just below 82% can still be too much. A
-window of a job without passes is read into the heap whole, before any check. That can exceed the heap after a restart with a fraction of the memory.
+**Still open.** Calls do not give way to what only the guard sees, so a crowd of calls beside a loop that is just below 82% can still be too much.
 The links of a window that cannot fit are acknowledged, and wait for more memory.
 
 **Tests.** `FullHeapIT`, on a real heap. The simulation has none, and so no guard.

@@ -160,6 +160,17 @@ public final class Backlog {
         }
     }
 
+    /** Returns how much of a window's input is in scratch space. */
+    public long shelvedBytes(long window) {
+        WindowInput input = windows.get(window);
+        return input == null || shelvedParts == 0
+                ? 0
+                : input.entries.stream()
+                        .filter(HeldPart::isOnShelf)
+                        .mapToLong(HeldPart::rowBytes)
+                        .sum();
+    }
+
     public long records(long window) {
         WindowInput input = windows.get(window);
         return input == null ? 0 : input.records;

@@ -119,6 +119,7 @@ final class BatchRun {
     private void startNext() {
         int index = started++;
         long window = batch.windows()[index];
+        requireRoomForInput(window);
         if (index == 0 && Cutter.resumes(plan, batch)) {
             resume(window);
         } else {
@@ -130,6 +131,19 @@ final class BatchRun {
         }
         records[index] =
                 Arrays.stream(passes).mapToLong(pass -> pass.input().records()).sum();
+    }
+
+    /** A job without passes takes a window whole, which nodes with more memory may have accepted. */
+    private void requireRoomForInput(long window) {
+        if (node.catalog().job().isIncremental() || node.memory().guard().isEmpty()) {
+            return;
+        }
+        long bytes = partitions.stream()
+                .mapToLong(partition -> partition.preparer().shelvedBytes(window))
+                .sum();
+        if (bytes > 0) {
+            node.fibers().compute(1, () -> memory.requireRoom(window, bytes));
+        }
     }
 
     /** Only the batch's last window may be left unfinished. Those before it are small. */

@@ -75,6 +75,11 @@ final class Preparer {
         return log.backlog().holdsAllAfter(nextPass(window).input().end());
     }
 
+    /** Returns how much a window's input will add to the heap when all of it is taken. */
+    long shelvedBytes(long window) {
+        return log.backlog().shelvedBytes(window);
+    }
+
     /** Gives away a window's next pass, with as much input as fits. */
     Pass take(long window) {
         Pass pass = nextPass(window);

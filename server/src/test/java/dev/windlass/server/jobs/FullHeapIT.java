@@ -44,14 +44,7 @@ class FullHeapIT {
     @Test
     void aWindowOfPropagationThatDoesNotFitFails() throws IOException {
         try (RunningCluster cluster = create("--job", "propagation")) {
-            SplittableRandom random = new SplittableRandom(1);
-            for (int batch = 0; batch < 70; batch++) {
-                long[] triples = random.longs(30_000).toArray();
-                IntStream.range(0, 10_000).forEach(link -> triples[3 * link + 2] = 0);
-                String key = "batch-" + batch;
-                cluster.ask(0, node -> node.links(key, Caller.BINARY, Caller.binary(triples)))
-                        .text();
-            }
+            sendRandomLinks(cluster, 70);
 
             assertFailsForHeap(cluster, 0);
         }
@@ -72,6 +65,29 @@ class FullHeapIT {
             List<Future<Integer>> statuses = readers.invokeAll(Collections.nCopies(20, read));
 
             assertThat(statuses).map(Future::get).containsOnly(200, 429);
+        }
+    }
+
+    @Test
+    void inputThatALargerNodeAcceptedFailsItsWindow() throws IOException {
+        RunningCluster large = RunningCluster.createWith(
+                USUAL_HEAP, directory, 1, "--clock", "manual", "--memory", "6g", "--job", "propagation");
+        try (large) {
+            sendRandomLinks(large, 600);
+        }
+        try (RunningCluster small = large.resumeWith(USUAL_HEAP, "--memory", "400m")) {
+            assertFailsForHeap(small, 0);
+        }
+    }
+
+    private static void sendRandomLinks(RunningCluster cluster, int batches) {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int batch = 0; batch < batches; batch++) {
+            long[] triples = random.longs(30_000).toArray();
+            IntStream.range(0, 10_000).forEach(link -> triples[3 * link + 2] = 0);
+            String key = "batch-" + batch;
+            cluster.ask(0, node -> node.links(key, Caller.BINARY, Caller.binary(triples)))
+                    .text();
         }
     }
 

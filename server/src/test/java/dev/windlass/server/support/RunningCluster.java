@@ -36,7 +36,11 @@ public record RunningCluster(Launch launch, Path directory, int port, Login logi
 
     /** Starts a stopped cluster again, naming nothing but its directory and the options that change. */
     public RunningCluster resume(String... options) throws IOException {
-        return start(Map.of(), directory, port, List.of(), List.of(options));
+        return resumeWith(Map.of(), options);
+    }
+
+    public RunningCluster resumeWith(Map<String, String> environment, String... options) throws IOException {
+        return start(environment, directory, port, List.of(), List.of(options));
     }
 
     public Caller node(int id) {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * its link is on their path. That leaves a smaller gap on each side of the link. All gaps share each round of questions.
  */
 final class PathSearch implements AutoCloseable {
-    /** A hook with its gap, or the link that is made of them. */
-    private static final int BYTES_PER_HOOK = 500;
+    /** A hook with its gap, and its entry in the map. */
+    private static final int BYTES_PER_HOOK = 300;
 
     /**
      * A search for a path that needs more hooks makes room for the longest path at once. So a crowd of them is turned away
