@@ -212,13 +212,17 @@ public final class KafkaSource {
 
     private Consumer<byte[], byte[]> newConsumer() {
         Map<String, Object> config = new HashMap<>(Map.of(
-                ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 8_000,
+                ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+                8_000,
                 // A broker gets one fetch at a time, so a busy partition waits out each fetch for the idle ones.
-                ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20,
-                ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 4 << 20,
-                ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE,
-                // This bounds how long a new partition goes unread.
-                ConsumerConfig.METADATA_MAX_AGE_CONFIG, 2_000));
+                ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
+                20,
+                ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
+                4 << 20,
+                ConsumerConfig.RECEIVE_BUFFER_CONFIG,
+                Selectable.USE_DEFAULT_BUFFER_SIZE,
+                ConsumerConfig.METADATA_MAX_AGE_CONFIG,
+                Topics.METADATA_AGE_MILLIS));
         // This bounds how long a crashed member's partitions go unread.
         config.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
         config.putAll(settings.kafka());

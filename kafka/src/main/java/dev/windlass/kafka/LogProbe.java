@@ -44,6 +44,7 @@ final class LogProbe implements AutoCloseable {
     /** Returns a consumer that is in no group. The suffix goes after any client id in the settings. */
     static Consumer<byte[], byte[]> loneConsumer(SourceSettings settings, String idSuffix, IsolationLevel isolation) {
         Map<String, Object> config = new HashMap<>(settings.kafka());
+        config.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
         config.keySet().removeIf(name -> name.startsWith("group."));
         config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + idSuffix);
         config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());

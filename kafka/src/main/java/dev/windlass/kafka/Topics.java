@@ -39,6 +39,9 @@ final class Topics implements AutoCloseable {
     static final Duration END_OFFSET_PATIENCE = Duration.ofSeconds(1);
     static final Duration ANSWER_PATIENCE = Duration.ofSeconds(15);
 
+    /** This bounds how long a new partition goes unnoticed. */
+    static final int METADATA_AGE_MILLIS = 2_000;
+
     private final Admin admin;
     private final SourceSettings settings;
 

@@ -283,6 +283,23 @@ class KafkaSourceTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(10));
     }
 
+    /** Each source looks at all partitions, and only one of them opens the new one. */
+    @Test
+    void aSourceSoonSeesThatAPartitionWhichIsAddedHidesNothing() throws Exception {
+        try (Topics topics = new Topics(settings(NEVER, NEVER));
+                LogProbe probe = new LogProbe(settings(NEVER, NEVER), topics, topics.prepare(cluster.id))) {
+            Position start = new Position(0, 0);
+            List<Sighting> empty = List.of(new Sighting(PARTITIONS, start, Times.NONE, start, false, false));
+            assertThat(probe.withHiddenRecords(empty)).isNotEqualTo(empty);
+
+            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
+                    .all()
+                    .get();
+
+            await(() -> probe.withHiddenRecords(empty).equals(empty));
+        }
+    }
+
     @Test
     void aGroupThatStartsAtTheEndDoesSoOnceAndReadsAllOfALaterPartition() throws Exception {
         produce(0, 100, 105, 0);
