@@ -7,6 +7,7 @@ import dev.windlass.components.link.AccountIds;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import org.apache.commons.lang3.StringUtils;
 import tools.jackson.core.io.NumberOutput;
 
 /**
@@ -112,6 +113,12 @@ public final class CsvWriter {
                 return true;
             }
         }
-        return false;
+        return length > 0 && (bytes[offset] < 0 || bytes[offset + length - 1] < 0) && isPadded(bytes, offset, length);
+    }
+
+    /** A no-break space or a byte order mark at an end is trimmed as a space is. */
+    private static boolean isPadded(byte[] bytes, int offset, int length) {
+        String text = new String(bytes, offset, length, UTF_8);
+        return StringUtils.strip(text, "\u00a0\ufeff").length() < text.length();
     }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import dev.windlass.server.CommandFailure;
+import dev.windlass.server.text.LinksCsv;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -305,6 +306,17 @@ class LinkFileTest {
                 "{\"src\": 1, \"dst\": 2, \"memo\": \"a\u2028b\u0085\"}\n{\"src\": 2, \"dst\": 3, \"memo\": \"\\ud83d\"}";
 
         assertThat(Reading.of(text).pairs()).isEqualTo("1-2 2-3");
+    }
+
+    @Test
+    void anExportedIdKeepsANoBreakSpaceAtItsEnd() throws IOException {
+        Reading first = Reading.of("src,dst\n\"a\u00a0\",\"\u00a0b\"\n");
+        ByteArrayOutputStream export = new ByteArrayOutputStream();
+        LinksCsv csv = LinksCsv.ofExport(export);
+        csv.write(first.rows());
+        csv.flush();
+
+        assertThat(Reading.of(export.toByteArray()).pairs()).isEqualTo("a\u00a0-\u00a0b");
     }
 
     @Test
