@@ -63,7 +63,7 @@ record BackupParts(Backend backend) {
                         .sorted()
                         .toList(),
                 columns);
-        reply.body(Json.MEDIA_TYPE).write(description.toCompactJson());
+        reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 
     void page(Call call, Reply reply) throws IOException {
