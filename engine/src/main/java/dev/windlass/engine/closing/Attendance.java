@@ -34,9 +34,8 @@ final class Attendance {
      *
      * @param round in which it came; rounds are counted only while the nodes are being asked
      * @param pendingWindow the first due window that a batch needed which was waiting in the node
-     * @param watchedMillis the time by the node's own count
      */
-    private record Sign(long time, long round, long pendingWindow, long watchedMillis) {}
+    private record Sign(long time, long round, long pendingWindow) {}
 
     /** Every node that was not absent when the delays were saved had just shown a sign of life. */
     Attendance(NodeContext self, Observer observer, ClientPorts ports, Delays delays, Delays.Saved saved) {
@@ -47,23 +46,18 @@ final class Attendance {
         this.delays = delays;
         this.clusterOffset = saved.clusterTime() - saved.now();
         this.offset = saved.now() + Math.max(0, observer.clusterTime() - saved.clusterTime()) - fibers.now();
-        self.lineup().nodes().forEach(node -> lastSigns.put(node, new Sign(saved.now(), 0, NONE, 0)));
+        self.lineup().nodes().forEach(node -> lastSigns.put(node, new Sign(saved.now(), 0, NONE)));
         delays.away()
                 .forEach(absence ->
-                        lastSigns.put(absence.node(), new Sign(absence.lastSign(), Integer.MIN_VALUE, NONE, 0)));
+                        lastSigns.put(absence.node(), new Sign(absence.lastSign(), Integer.MIN_VALUE, NONE)));
     }
 
     /** Notes the last directive that this node heard from the previous coordinator, whose pending calls nobody knows. */
     void notePredecessor(int node, long heardAt) {
         if (node >= 0 && delays.absenceOf(node).isEmpty()) {
             long time = Math.max(lastSignOf(node).time(), heardAt + offset);
-            lastSigns.put(node, new Sign(time, 0, 0, 0));
+            lastSigns.put(node, new Sign(time, 0, 0));
         }
-    }
-
-    /** Returns when a node made its last report, by its own count. */
-    long watchedMillisOf(int node) {
-        return lastSignOf(node).watchedMillis();
     }
 
     /**
@@ -90,12 +84,7 @@ final class Attendance {
         long now = now();
         Sign last = lastSignOf(node);
         lastSigns.put(
-                node,
-                new Sign(
-                        now,
-                        observer.round(),
-                        report.input().delayed().firstPendingBefore(Long.MAX_VALUE),
-                        report.input().delayed().watchedMillis()));
+                node, new Sign(now, observer.round(), report.input().delayed().firstPendingBefore(Long.MAX_VALUE)));
         long awayMillis = now - last.time();
         boolean restarted = report.input().delayed().watchedMillis() < awayMillis;
         Optional<Absence> known = delays.absenceOf(node);
@@ -171,7 +160,7 @@ final class Attendance {
 
     /** A node that has just been added may have refused requests before. */
     private Sign lastSignOf(int node) {
-        return lastSigns.computeIfAbsent(node, _ -> new Sign(now() - Retries.DETOUR_MILLIS, observer.round(), NONE, 0));
+        return lastSigns.computeIfAbsent(node, _ -> new Sign(now() - Retries.DETOUR_MILLIS, observer.round(), NONE));
     }
 
     private boolean missesRound(Sign last, long now) {

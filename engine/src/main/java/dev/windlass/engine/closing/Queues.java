@@ -87,10 +87,14 @@ final class Queues {
         catchUpMillis = now - neededAt > 2 * gapMillis ? 0 : Math.max(0, catchUpMillis - millis);
     }
 
-    /** Notes batches that have just come, each of which may be followed by another after a gap. */
-    void noteHeads(List<Report.Queued> batches, long now, long gapMillis) {
+    /**
+     * Notes batches that have just come, each of which may be followed by another after a gap.
+     *
+     * @param leastSetbackMillis what their senders may have lost even if the setback does not show it yet
+     */
+    void noteHeads(List<Report.Queued> batches, long now, long gapMillis, long leastSetbackMillis) {
         for (Report.Queued batch : batches) {
-            noteHead(batch.window(), now + gapMillis);
+            noteHead(batch.window(), now + gapMillis, Math.max(setbackMillis(), leastSetbackMillis));
             if (batch.overdue()) {
                 neededAt = now;
                 behindAt = now;
@@ -99,13 +103,17 @@ final class Queues {
     }
 
     void noteHead(long window, long until) {
-        if (setbackMillis() > 0) {
+        noteHead(window, until, setbackMillis());
+    }
+
+    private void noteHead(long window, long until, long setbackMillis) {
+        if (setbackMillis > 0) {
             long latest = heads.stream()
                     .filter(known -> known.window() == window)
                     .mapToLong(Head::until)
                     .reduce(until, Math::max);
             heads.removeIf(known -> known.window() == window);
-            heads.add(new Head(window, latest, setbackMillis()));
+            heads.add(new Head(window, latest, setbackMillis));
         }
         if (heads.size() > MAX_HEADS) {
             heads.addFirst(heads.removeFirst().covering(heads.removeFirst()));

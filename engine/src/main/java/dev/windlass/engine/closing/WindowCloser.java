@@ -1,9 +1,11 @@
 package dev.windlass.engine.closing;
 
 import static dev.windlass.engine.ingest.Outstanding.ANY_WINDOW;
+import static dev.windlass.engine.ingest.Outstanding.DELAY_MILLIS;
 import static dev.windlass.engine.protocol.Report.Delayed.NONE;
 import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
+import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.protocol.NodeContext;
@@ -11,7 +13,10 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +73,7 @@ public final class WindowCloser {
     private final long boundMillis;
     private final RetryWaits retryWaits = new RetryWaits();
     private final List<Report.Queued> newlyQueued = new ArrayList<>();
+    private final Map<Integer, List<Report.Queued>> lastQueued = new HashMap<>();
     private State state;
     private long now;
     private long clusterTime;
@@ -105,12 +111,15 @@ public final class WindowCloser {
     }
 
     public void noteReport(int sender, Report report, long firstOpen) {
-        Report.Delayed delayed = report.input().delayed();
-        long known = attendance.watchedMillisOf(sender);
-        delayed.queued().stream()
-                .filter(batch -> batch.at() >= known || delayed.watchedMillis() < known)
-                .forEach(newlyQueued::add);
+        noteQueued(sender, report);
         attendance.noteReport(sender, report, firstOpen, state instanceof IngestDown);
+    }
+
+    /** A batch stays in its node's reports for a while, and counts only once. */
+    private void noteQueued(int sender, Report report) {
+        Report.Delayed delayed = report.input().delayed();
+        List<Report.Queued> known = Objects.requireNonNullElse(lastQueued.put(sender, delayed.queued()), List.of());
+        delayed.queued().stream().filter(batch -> !known.contains(batch)).forEach(newlyQueued::add);
     }
 
     public Delays.Saved save(long lastedTime) {
@@ -188,6 +197,9 @@ public final class WindowCloser {
 
     /** Brings the delays up to the present, by what the nodes see of their clients. */
     private void observeClients(BitSet present, long firstOpen, long before) {
+        // A report that nobody asked for is no sign of life, but it can end the wait for a call. So its queues count
+        // too.
+        present.stream().forEach(other -> observer.live(other).ifPresent(report -> noteQueued(other, report)));
         List<Report.Delayed> seen = present.stream()
                 .mapToObj(observer::live)
                 .flatMap(Optional::stream)
@@ -197,7 +209,9 @@ public final class WindowCloser {
         Queues queues = delays.queues();
         chargeSetback(queues, seen, before);
         boolean isFull = seen.stream().anyMatch(Report.Delayed::pushesBack);
-        queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis : gapMillis);
+        // A call is reported as slow only after a second, but its sender has lost all its time, up to the time-out.
+        long leastSetbackMillis = seen.stream().anyMatch(Report.Delayed::holdsUp) ? TIMEOUT_MILLIS + DELAY_MILLIS : 0;
+        queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis : gapMillis, leastSetbackMillis);
         newlyQueued.clear();
         // A node may send clients elsewhere for hours, so that holds a window only while an owed request can be among
         // them.

@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  */
 public final class Outstanding {
     /** A call or a batch that has waited this long has been delayed. What a node has seen stays in its reports for as long. */
-    private static final long DELAY_MILLIS = 1_000;
+    public static final long DELAY_MILLIS = 1_000;
 
     /** Stands for the window of a batch that nobody has read. */
     public static final long ANY_WINDOW = 0;
@@ -200,16 +200,26 @@ public final class Outstanding {
             if (tookMillis < DETOUR_MILLIS && (unavailable || tookMillis >= TIMEOUT_MILLIS)) {
                 refusals.add(batch.key(), call.firstWindow, 0, Math.min(RETRY_MILLIS, DETOUR_MILLIS - tookMillis));
             }
+            // The report that drops the call must show the queue behind it. The owner's may come too late.
+            if (tookMillis < TIMEOUT_MILLIS) {
+                noteAgeOf(batch, call);
+            }
         } else if (unavailable && call.firstWindow != NONE) {
             diverted.put(call.firstWindow, now() + RETRY_MILLIS);
             // Its sender may stay with this node. One that has lost contact is absent, and may be reading stale
             // requests.
-            if (node.view().isInContact() && node.view().progress().clock() == ClockMode.WALL) {
-                noteAge(List.of(batch.records()));
+            if (node.view().isInContact()) {
+                noteAgeOf(batch, call);
             }
         }
         if (call.firstWindow < dueBelow()) {
             onChange.run();
+        }
+    }
+
+    private void noteAgeOf(Submission batch, Call call) {
+        if (call.firstWindow != NONE && node.view().progress().clock() == ClockMode.WALL) {
+            noteAge(List.of(batch.records()));
         }
     }
 

@@ -103,6 +103,30 @@ class ClientsPartTest {
         });
     }
 
+    /** Two workers briefly lose each other, so that a call takes long although every node reports. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_100, 1_500})
+    void whatIsQueuedBehindASlowCallIsWaitedFor(int cutMillis) {
+        s.windowMillis = 30_000;
+        s.grace = Duration.ofMillis(500);
+        run(() -> {
+            Writer writer = s.clients.newSlowestWriter();
+            List<Integer> workers = s.cluster.nodes().stream()
+                    .filter(node -> !node.equals(s.clients.status().coordinator()))
+                    .toList();
+            for (int turn = 0; turn < 6; turn++) {
+                long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now() + 5_000) + 1);
+                s.world.sleep(end + 400 - now());
+                s.cluster.site().topology().cut(workers, workers);
+                s.world.after(
+                        cutMillis * 1_000L, () -> s.cluster.site().topology().mend(workers, workers));
+                submit(writer, end - 1);
+                s.world.sleep(50);
+                submit(writer, end - 1);
+            }
+        });
+    }
+
     /** The next coordinator hears two clocks at first, and goes by the slow one. */
     @Test
     void aSlowClockHidesNoOutage() {

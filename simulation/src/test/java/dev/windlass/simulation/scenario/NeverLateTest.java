@@ -51,6 +51,7 @@ class NeverLateTest {
     private long epochAtStrike;
 
     private int late;
+    private long lastVerdictAt;
 
     /** What befalls a node for good, and how long after it was sent a request that meets the node may come back. */
     enum Failure {
@@ -153,7 +154,11 @@ class NeverLateTest {
 
             // Clients that have timed out meanwhile may meet the silent node only with their retry.
             boolean timedOut = failure != Failure.CRASH && downMillis > 3_500;
-            assertThat(lagMillis()).isLessThan(timedOut ? 10_000 : Math.max(failure.retryMillis, downMillis) + 600);
+            assertThat(lagMillis())
+                    .isLessThan(PUBLISH_MILLIS
+                            + (timedOut
+                                    ? downMillis - beforeDueMillis + RETRY_MILLIS + DETOUR_MILLIS
+                                    : Math.max(failure.retryMillis, downMillis)));
             assertThat(lagWithoutRetryWaitMillis()).isLessThan(Math.max(downMillis, 1_000) + 500);
         });
     }
@@ -219,10 +224,17 @@ class NeverLateTest {
             sleepUntil(due + 5_000);
             s.cluster.crash(2);
             restartAllLater();
+            sleepUntil(due + 24_000);
+            boolean isUp = s.clients
+                    .reader()
+                    .status(s.nodes - 1)
+                    .filter(ClusterStatus::ready)
+                    .isPresent();
             s.clients.publish(window + 1);
 
             WindowSummary next = s.cluster.engine(s.nodes - 1).summary(window + 1, Duration.ofMinutes(1));
-            assertThat(next.retryWaitMillis()).isBetween(0L, Math.max(0, next.closedAt() - (due + 25_000)));
+            assertThat(next.retryWaitMillis())
+                    .isBetween(0L, Math.max(0, next.closedAt() - due - (isUp ? 20_000 : 25_000)));
         });
     }
 
@@ -367,8 +379,13 @@ class NeverLateTest {
                         submit(writer, end - 1);
                     })));
 
-            assertThat(lagMillis()).isLessThan(boundAfterDelayedBatches(failure, 2_100));
+            long lagMillis = lagMillis();
             assertNoneIsLate();
+            // A queue may have lost all the time from the failure to its last batch, and its next may still meet the
+            // node.
+            long lostMillis = lastVerdictAt - (due - 2_100);
+            assertThat(lagMillis)
+                    .isLessThan(failure == Failure.CRASH ? 10_000 : lostMillis + DETOUR_MILLIS + PUBLISH_MILLIS);
         });
     }
 
@@ -567,6 +584,7 @@ class NeverLateTest {
         if (!writer.submitAt(time).accepts(time)) {
             late++;
         }
+        lastVerdictAt = now();
     }
 
     /** Waits until the last node, which no failure here strikes, shows the window. */
