@@ -101,11 +101,11 @@ final class EventStream {
     }
 
     /** Waits for as long as it takes, or until the reader has left. */
-    void keepAliveUntil(CompletableFuture<Void> done) {
+    void keepAliveUntil(CompletableFuture<Void> done, Call call) {
         while (!done.thenApply(_ -> true)
                 .completeOnTimeout(false, KEEP_ALIVE.toMillis(), TimeUnit.MILLISECONDS)
                 .join()) {
-            try {
+            try (var _ = new WriteDeadline(call)) {
                 comment("waiting for memory");
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -6,6 +6,7 @@ import dev.windlass.components.read.Labels;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.memory.CallMemory;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.server.http.Call;
@@ -15,6 +16,7 @@ import dev.windlass.server.lists.Watchlists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -100,21 +102,24 @@ final class WatchEvents {
             WatchedAccounts watched = readList(room, events);
             long firstOwed = watched.firstWatchedFrom(from);
             if (oldestKept > 0 && firstOwed <= oldestKept) {
+                giveBack(room);
                 events.gap(firstOwed, oldestKept);
                 return oldestKept + 1;
             }
             if (from < firstOwed && from <= publishedBefore) {
                 long next = Math.min(firstOwed, publishedBefore + 1);
+                giveBack(room);
                 events.progress(next - 1);
                 return next;
             }
             if (withInput.isPresent()) {
                 long window = withInput.get();
                 if (watched.hasForgotten(window)) {
+                    giveBack(room);
                     events.gap(window, watched.forgottenUntil() - 1);
                     return watched.forgottenUntil();
                 }
-                send(window, changedIn(window, watched.watchedIn(window), room), events);
+                send(window, changedIn(window, watched.watchedIn(window), room), room, events);
                 return window + 1;
             }
         }
@@ -147,12 +152,27 @@ final class WatchEvents {
         return changed;
     }
 
-    private static void send(long window, List<Slice> changed, EventStream events) throws IOException {
+    /** Any write may block for as long as its reader sleeps. */
+    private static void giveBack(Reservation room) {
+        room.close();
+    }
+
+    /** A reader may take its time while the unsent events fit their share of the memory. Past that it holds up the queue. */
+    private void send(long window, List<Slice> changed, Reservation room, EventStream events) throws IOException {
         if (changed.isEmpty()) {
+            giveBack(room);
             events.progress(window);
+            return;
+        }
+        Iterator<Change> changes = changed.stream().flatMap(Slice::changes).iterator();
+        MemoryAccount account = call.room().account();
+        if (account.reservedBytes(Use.WATCHES) <= account.limitBytes(Use.WATCHES)) {
+            room.stepAside();
+            events.event(window, "changes", changes);
         } else {
-            events.event(
-                    window, "changes", changed.stream().flatMap(Slice::changes).iterator());
+            try (var _ = new WriteDeadline(call)) {
+                events.event(window, "changes", changes);
+            }
         }
     }
 
@@ -182,7 +202,9 @@ final class WatchEvents {
         return backend.services()
                 .watchlists()
                 // A small list's slices are small too.
-                .read(name, bytes -> events.keepAliveUntil(room.growWhenFree(bytes + Math.min(SLICE_BYTES, bytes))))
+                .read(
+                        name,
+                        bytes -> events.keepAliveUntil(room.growWhenFree(bytes + Math.min(SLICE_BYTES, bytes)), call))
                 .orElseThrow(() -> Watching.unknown(name))
                 .accounts();
     }

@@ -8,12 +8,15 @@ import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.text.Durations;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Describes published windows, and waits for them. */
 record Windows(Backend backend, Lane waits) {
     private static final Duration MAX_WAIT = Duration.ofHours(1);
+    private static final Duration WAIT_SLICE = EventStream.KEEP_ALIVE;
     private static final Duration FIRST_WINDOW_POLL = Duration.ofMillis(50);
 
     record Description(
@@ -55,13 +58,35 @@ record Windows(Backend backend, Lane waits) {
             reply.json(search.find(Duration.ZERO));
         } catch (EngineException e) {
             Duration left = wait.minusNanos(System.nanoTime() - startNanos);
-            boolean mayPass = e.reason() == EngineException.Reason.NOT_PUBLISHED
-                    || e.reason() == EngineException.Reason.UNAVAILABLE;
-            if (!mayPass || !left.isPositive()) {
+            if (!mayPass(e) || !left.isPositive()) {
                 throw e;
             }
-            call.room().finishIn(waits, () -> reply.json(search.find(left)));
+            call.room().finishIn(waits, () -> reply.json(findWhileWanted(call, search, left)));
         }
+    }
+
+    /** It waits a slice at a time, so that a client that has left gives up its place. */
+    private static Description findWhileWanted(Call call, Search search, Duration wait) throws InterruptedException {
+        for (Duration left = wait; ; ) {
+            long startNanos = System.nanoTime();
+            try {
+                return search.find(Collections.min(List.of(left, WAIT_SLICE)));
+            } catch (EngineException e) {
+                Duration taken = Duration.ofNanos(System.nanoTime() - startNanos);
+                left = left.minus(taken);
+                // A search that fails without waiting, as on a node that is starting, would not wait the next time
+                // either.
+                boolean hasWaited = taken.compareTo(WAIT_SLICE.dividedBy(2)) > 0;
+                if (!mayPass(e) || !hasWaited || !left.isPositive() || call.hasClientLeft()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static boolean mayPass(EngineException failure) {
+        return failure.reason() == EngineException.Reason.NOT_PUBLISHED
+                || failure.reason() == EngineException.Reason.UNAVAILABLE;
     }
 
     Description describe(long window, Duration wait) {

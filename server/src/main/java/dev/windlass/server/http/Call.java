@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +119,11 @@ public final class Call {
     /** Tells whether the client has closed its connection. The body must have been read, and the reply not begun. */
     public boolean hasClientLeft() {
         return Presence.hasLeft(request, response);
+    }
+
+    /** Closes the connection, which fails a write that is blocked. Any thread may call it. */
+    public void hangUp() {
+        request.getConnectionMetaData().getConnection().getEndPoint().close(new EofException("The reader is too slow"));
     }
 
     /** Tells whether this process stood still while the request may have been waiting for it. */

@@ -43,7 +43,8 @@ public interface Guard {
             @Nullable String authorization,
             @Nullable String idempotencyKey) {
         public boolean changesNothing() {
-            return method.equals("GET") || method.equals("HEAD");
+            // A lookup is a read by POST.
+            return access == Access.READ || method.equals("GET") || method.equals("HEAD");
         }
 
         /** Leaves out the secret. */
@@ -61,6 +62,7 @@ public interface Guard {
             return User.WITHOUT_TOKEN;
         }
 
+        /** Comes before the body has any effect, and may throw a {@link Problem} to stop that. */
         default void onJsonBody(byte[] body) {}
 
         /** Comes before each part of a successful reply, and may throw a {@link Problem} to stop it. */

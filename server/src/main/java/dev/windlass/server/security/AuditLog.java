@@ -10,8 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -22,6 +26,9 @@ final class AuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final long MAX_FILE_BYTES = 16 << 20;
     private static final int MIN_FILES = 8;
+
+    /** A token may write one such part of the log's size in a day, also when others have filled it. */
+    private static final int DAILY_PARTS = 1_000;
 
     /** Each has a log of its own, so that a flood of one kind cannot push out the records of another. */
     enum Kind {
@@ -45,6 +52,8 @@ final class AuditLog {
     private final AuditFiles files;
     private final long fileBytes;
     private final AtomicLong unwritten = new AtomicLong();
+    private final Map<String, Long> bytesTodayByToken = new ConcurrentHashMap<>();
+    private LocalDate today;
     private volatile boolean full;
 
     /** {@code onLoss} gets the log's name and the cause. */
@@ -53,6 +62,7 @@ final class AuditLog {
         this.options = options;
         this.clock = clock;
         this.onLoss = onLoss;
+        today = LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC);
         fileBytes = Math.min(MAX_FILE_BYTES, options.bytes / MIN_FILES);
         files = new AuditFiles(directory, kind.word(), fileBytes, clock);
     }
@@ -61,7 +71,11 @@ final class AuditLog {
     boolean tryRecord(AuditLine line) {
         long lostBefore = unwritten.get() == 0 ? 0 : unwritten.getAndSet(0);
         try {
-            files.append(line.toJson(clock.instant(), lostBefore), kind == Kind.ADMIN);
+            byte[] json = line.toJson(clock.instant(), lostBefore);
+            files.append(json, kind == Kind.ADMIN);
+            if (kind == Kind.ADMIN && line.token() != null) {
+                bytesTodayByToken.merge(line.token().name(), (long) json.length, Long::sum);
+            }
             return true;
         } catch (IOException e) {
             unwritten.addAndGet(lostBefore);
@@ -88,8 +102,18 @@ final class AuditLog {
         return full;
     }
 
+    /** Tells whether the log is full and a token has had its part of the day. */
+    boolean isFullFor(Token token) {
+        return isFull() && bytesTodayByToken.getOrDefault(token.name(), 0L) > options.bytes / DAILY_PARTS;
+    }
+
     /** Deletes and compresses older files. For one thread, which calls it every few seconds. */
     void tidy() {
+        LocalDate day = LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC);
+        if (!day.equals(today)) {
+            today = day;
+            bytesTodayByToken.clear();
+        }
         try {
             files.look();
             for (List<File> plain = trim(); !plain.isEmpty(); plain = trim()) {

@@ -45,7 +45,12 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         }
         Optional<Kind> kind = kindOf(arrival);
         if (kind.equals(Optional.of(Kind.ADMIN))) {
-            announceChange(arrival, token);
+            if (arrival.access() != Access.ADMIN && audit.apply(Kind.ADMIN).isFullFor(token)) {
+                throw new Problem(
+                        503,
+                        "This node's audit log of changes has reached --audit-size, so this token changes no more watchlists today");
+            }
+            announceChange(new AuditLine(arrival, token, null));
         }
         return new Watched(arrival, token, kind);
     }
@@ -75,15 +80,11 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
     }
 
     /** A change must leave a trace also if the node dies before it replies. */
-    private void announceChange(Arrival arrival, Token token) {
+    private void announceChange(AuditLine line) {
         AuditLog log = audit.apply(Kind.ADMIN);
-        AuditLine line = new AuditLine(arrival, token, null);
-        if (arrival.access() == Access.ADMIN) {
+        if (line.call().access() == Access.ADMIN) {
             // It goes on in any case, or a full disk would keep a leaked token from being revoked.
             log.record(line);
-        } else if (log.isFull()) {
-            throw new Problem(
-                    503, "This node's audit log of changes has reached --audit-size, so it changes no watchlist");
         } else if (!log.tryRecord(line)) {
             throw new Problem(503, "This node cannot write its audit log, so it changes no watchlist");
         }
@@ -134,6 +135,9 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         @Override
         public void onJsonBody(byte[] body) {
             jsonBody = body;
+            if (owed.equals(Optional.of(Kind.ADMIN))) {
+                announceChange(lineFor(Kind.ADMIN, null));
+            }
         }
 
         @Override

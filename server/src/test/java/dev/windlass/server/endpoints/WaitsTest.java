@@ -48,6 +48,16 @@ class WaitsTest extends ServedInMemory {
         assertOnlyWaitsAreRefused();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/windows/9?wait=1h", "/v1/windows/latest?wait=1h"})
+    void aClientThatHasLeftGivesUpItsPlace(String path) throws IOException {
+        keepWaiting(path, 3);
+
+        hangUp();
+
+        RunningCluster.await("the places to be free", () -> memory.reservedBytes(Use.WAITS) == 0);
+    }
+
     private void keepWaiting(String path, int calls) throws IOException {
         long expectedBytes = memory.reservedBytes(Use.WAITS) + (long) calls * CALL_BYTES;
         for (int call = 0; call < calls; call++) {

@@ -38,6 +38,7 @@ class AuditTest {
     private static final Duration LIFETIME = Duration.ofDays(1_000);
 
     private final String secret = Secrets.create();
+    private final String otherSecret = Secrets.create();
     private final Map<Kind, AuditLog> logs = new EnumMap<>(Kind.class);
     private final List<String> losses = new ArrayList<>();
     private Instant now = Instant.now();
@@ -49,6 +50,7 @@ class AuditTest {
         TokenRegister register = new TokenRegister(new FlakyMetadata());
         long expiry = now.plus(LIFETIME).toEpochMilli();
         register.update(list -> list.with(new Token("ann", List.of(Role.values()), 0, expiry, Secrets.hash(secret))));
+        register.update(list -> list.with(new Token("bob", List.of(Role.READ), 0, null, Secrets.hash(otherSecret))));
         audit = directory.resolve("audit");
         AuditOptions options = new AuditOptions();
         options.bytes = FILES * FILE_BYTES;
@@ -133,8 +135,8 @@ class AuditTest {
         List<String> bodies = new ArrayList<>();
         while (!logs.get(Kind.ADMIN).isFull()) {
             bodies.add(random.longs(500).boxed().toList().toString());
-            for (Access access : List.of(Access.OWN_LISTS, Access.READ, Access.READ, Access.READ, Access.READ)) {
-                Visit visit = admit(access, "/");
+            for (int call = 0; call <= 8; call++) {
+                Visit visit = admit(call == 0 ? Access.OWN_LISTS : Access.READ, "/");
                 visit.onJsonBody(bodies.getLast().getBytes(UTF_8));
                 visit.beforeSending();
             }
@@ -145,9 +147,25 @@ class AuditTest {
         admit(Access.ADMIN, "/v1/tokens/bob/revoke").beforeSending();
         assertThat(losses).containsOnly("read size");
         assertThat(linesOf("admin").stream()
-                        .filter(line -> line.has("body"))
+                        .filter(line -> line.has("body") && !line.get("status").isNull())
                         .map(line -> line.get("body").asString()))
                 .containsExactlyElementsOf(bodies);
+    }
+
+    @Test
+    void aTokenThatHasFilledTheLogStopsNoOther() throws InterruptedException {
+        Random random = new Random(1);
+        while (!logs.get(Kind.ADMIN).isFull()) {
+            admit(Access.OWN_LISTS, "/")
+                    .onJsonBody(random.longs(500).boxed().toList().toString().getBytes(UTF_8));
+            tidy();
+        }
+        assertRefused(503, () -> admit(Access.OWN_LISTS, "/v1/watchlists/a/add"));
+
+        guard.admit(
+                new Arrival(Access.OWN_LISTS, "here", "POST", "/v1/watchlists/b/add", "Bearer " + otherSecret, null));
+
+        assertThat(audit.resolve("admin.jsonl")).content().contains("/v1/watchlists/b/add");
     }
 
     @Test
@@ -192,6 +210,25 @@ class AuditTest {
         batch.beforeSending();
         assertThatThrownBy(() -> guard.admit(events)).hasMessageContaining("ann expired at");
         assertThat(audit.resolve("refused.jsonl")).content().contains("\"token\":\"ann\"");
+    }
+
+    @Test
+    void aLookupByPostEndsWithItsToken() throws InterruptedException {
+        Visit lookup = admit(Access.READ, "/v1/lookup");
+        lookup.beforeSending();
+
+        now = now.plus(LIFETIME);
+
+        assertRefused(401, lookup::beforeSending);
+    }
+
+    @Test
+    void whatAChangeNamesIsRecordedBeforeItHasAnyEffect() throws IOException, InterruptedException {
+        String body = "{\"accounts\":[\"card:2\"]}";
+
+        admit(Access.ADMIN, "/v1/deny-list/remove").onJsonBody(body.getBytes(UTF_8));
+
+        assertThat(linesOf("admin").getLast().path("body").asString("")).isEqualTo(body);
     }
 
     private void tidy() {

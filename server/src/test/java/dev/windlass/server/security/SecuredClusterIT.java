@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Login;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.Port;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.SocketException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -144,6 +149,25 @@ class SecuredClusterIT {
                 .content()
                 .containsPattern("\"token\":\"first-admin\".*\"/v1/tokens/ann/revoke\",\"status\":200");
         assertNoNodeHolds(List.of(secret, firstToken("admin"), firstToken("read")));
+    }
+
+    @Test
+    void aTokenThatIsSentToAnInternalPortIsNotLogged() throws IOException {
+        String secret = firstToken("read");
+        for (Port port : List.of(Port.ENGINE, Port.BOOT_GATE, Port.BOOKIE, Port.ZOOKEEPER_CLIENT)) {
+            int number = NodeConfig.onLoopback(0, NODES, cluster.port(), directory)
+                    .nodes()
+                    .get(4)
+                    .port(port);
+            try (Socket socket =
+                    new Caller(number).open("GET / HTTP/1.1\r\nAuthorization: Bearer " + secret + "\r\n\r\n")) {
+                socket.getInputStream().readAllBytes();
+            } catch (SocketException _) {
+                // A reset is as good as a close.
+            }
+        }
+
+        assertNoNodeHolds(List.of(secret, HexFormat.of().formatHex(secret.getBytes(StandardCharsets.UTF_8))));
     }
 
     @Test
