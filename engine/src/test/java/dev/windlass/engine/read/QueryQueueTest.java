@@ -91,7 +91,7 @@ class QueryQueueTest {
         CompletableFuture<Rows> abandoned = queue.answer(ECHO, request, 0, () -> !released.isDone());
         released.complete(request);
 
-        assertThatThrownBy(abandoned::join).hasMessageContaining("has waited too long");
+        assertThatThrownBy(abandoned::join).hasMessageContaining("has taken too long");
     }
 
     private QueryQueue queueOf(CarriedState state) {

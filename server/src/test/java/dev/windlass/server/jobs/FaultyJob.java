@@ -54,16 +54,16 @@ public final class FaultyJob implements Job {
                 String.class,
                 Long.class,
                 (deposit, to) -> to.accept(deposit.account(), deposit.amount()));
-        var balance = loop.state(Store.carried("balances", String.class, Balance.class));
-        if (fault.equals("store")) {
-            var _ = loop.state(Store.carried("added", String.class, Long.class));
-        }
         Class<?> range = switch (flow.parameter("range").orElse("")) {
             case "turned" -> TurnedRange.class;
             case "renamed" -> RenamedRange.class;
             default -> Range.class;
         };
         var _ = loop.state(Store.carried("ranges", String.class, range));
+        var balance = loop.state(Store.carried("balances", String.class, Balance.class));
+        if (fault.equals("store")) {
+            var _ = loop.state(Store.carried("added", String.class, Long.class));
+        }
         var total = loop.longTotal(0, Math::addExact);
         loop.entry(account -> {
             account.set(balance, new Balance(account.input().getLast()));
