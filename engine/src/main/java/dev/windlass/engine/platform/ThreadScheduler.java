@@ -2,6 +2,7 @@ package dev.windlass.engine.platform;
 
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
@@ -31,8 +32,8 @@ public final class ThreadScheduler implements Scheduler {
     private final ReentrantLock turn = new ReentrantLock();
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
-    private final ExecutorService computeThreads;
-    private final ExecutorService queryThreads;
+    private final Executor computeThreads;
+    private final Executor queryThreads;
     private final ExecutorService standardWorkThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("standard-work").daemon().factory());
     private final CRC32 checksum = new CRC32();
@@ -40,8 +41,8 @@ public final class ThreadScheduler implements Scheduler {
 
     public ThreadScheduler(int cores) {
         this.cores = cores;
-        this.computeThreads = newPool("compute-", cores);
-        this.queryThreads = newPool("query-", cores);
+        this.computeThreads = new ComputePool("compute-", cores + SPARE_THREADS);
+        this.queryThreads = new ComputePool("query-", cores + SPARE_THREADS);
     }
 
     @Override
@@ -150,13 +151,6 @@ public final class ThreadScheduler implements Scheduler {
     @Override
     public int cores() {
         return cores;
-    }
-
-    /** Platform threads, because the operating system pre-empts them: a long step cannot starve a heartbeat. */
-    private static ExecutorService newPool(String name, int cores) {
-        return Executors.newFixedThreadPool(
-                cores + SPARE_THREADS,
-                Thread.ofPlatform().name(name, 0).daemon().factory());
     }
 
     /** The last party to leave terminates the phaser, which turns later ones away. */

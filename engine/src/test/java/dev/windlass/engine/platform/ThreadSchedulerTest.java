@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.windlass.engine.fiber.Fibers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -35,6 +38,28 @@ class ThreadSchedulerTest {
 
         assertThat(rounds).isEqualTo(5_000);
         assertThat(strays).hasValue(0);
+    }
+
+    @Test
+    void tasksThatWaitForAStatesMonitorLeaveThreadsForOthers() {
+        ThreadScheduler scheduler = new ThreadScheduler(1);
+        Object state = new Object();
+        AtomicInteger entered = new AtomicInteger();
+        List<CompletableFuture<Void>> waiting = new ArrayList<>();
+
+        synchronized (state) {
+            for (int task = 0; task < 10; task++) {
+                waiting.add(scheduler.compute(() -> {
+                    synchronized (state) {
+                        entered.incrementAndGet();
+                    }
+                }));
+            }
+            assertThat(scheduler.compute(() -> {})).succeedsWithin(Duration.ofSeconds(50));
+        }
+
+        waiting.forEach(CompletableFuture::join);
+        assertThat(entered).hasValue(10);
     }
 
     @Test

@@ -1,0 +1,74 @@
+package dev.windlass.engine.platform;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A fixed number of threads, besides those that are waiting for a monitor. A job's step holds its partition's state for as long as
+ * it likes, and the tasks that wait for such states would otherwise leave no thread for ingest.
+ *
+ * <p>They are platform threads, because the operating system pre-empts them: a long step cannot starve a heartbeat.
+ */
+final class ComputePool implements Executor {
+    private static final Executor SOON = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Runnable::run);
+
+    private final int size;
+    private final ThreadPoolExecutor pool;
+    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean isReviewDue = new AtomicBoolean();
+
+    ComputePool(String name, int size) {
+        this.size = size;
+        var factory = Thread.ofPlatform().name(name, 0).daemon().factory();
+        // The queue has no limit, so the pool never grows past its core size. Threads beyond it end once they are idle.
+        this.pool = new ThreadPoolExecutor(
+                size,
+                Integer.MAX_VALUE,
+                1,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                worker -> factory.newThread(() -> work(worker)));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        pool.execute(task);
+        reviewSoon();
+    }
+
+    private void work(Runnable worker) {
+        threads.add(Thread.currentThread());
+        try {
+            worker.run();
+        } finally {
+            threads.remove(Thread.currentThread());
+        }
+    }
+
+    private void reviewSoon() {
+        if (!isReviewDue.get() && isReviewDue.compareAndSet(false, true)) {
+            SOON.execute(this::review);
+        }
+    }
+
+    private void review() {
+        isReviewDue.set(false);
+        int wanted = size
+                + (int) threads.stream()
+                        .filter(thread -> thread.getState() == Thread.State.BLOCKED)
+                        .count();
+        boolean isQueued = !pool.getQueue().isEmpty();
+        if (wanted < pool.getCorePoolSize() || (isQueued && wanted > pool.getCorePoolSize())) {
+            pool.setCorePoolSize(wanted);
+        }
+        if (isQueued || pool.getCorePoolSize() > size) {
+            reviewSoon();
+        }
+    }
+}
