@@ -63,12 +63,13 @@ public final class ClusterPlatform implements AutoCloseable {
             this.register = new NodeRegister(known, metadata.client());
             ListFollower follower = own(ListFollower.start(config, directory, register));
             NettyNetwork network = own(NettyNetwork.start(config, memory));
-            own(Voter.start(config));
+            Voter voter = own(Voter.start(config));
             metadata.awaitQuorum();
             follower.catchUp();
             check.against(metadata);
             known.awaitListed();
             BookKeeperLedgers ledgers = own(BookKeeperLedgers.start(config));
+            ledgers.alsoRequire(voter::isSound);
             own(LineageKeeper.start(config, metadata));
             UUID cluster = config.identity().get().orElseThrow();
             ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());

@@ -65,6 +65,21 @@ public final class DurableFiles {
         }
     }
 
+    /** Removes all that it can of some trees, without a sync, and then throws the first failure. */
+    public static void deleteTrees(List<Path> roots) throws IOException {
+        IOException first = null;
+        for (Path root : roots) {
+            try {
+                deleteBelow(root);
+            } catch (IOException e) {
+                first = first == null ? e : first;
+            }
+        }
+        if (first != null) {
+            throw first;
+        }
+    }
+
     /** Returns the entries of a directory, by name. */
     public static List<Path> list(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
@@ -87,9 +102,7 @@ public final class DurableFiles {
 
     private static void deleteBelow(Path path) throws IOException {
         if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-            for (Path entry : list(path)) {
-                deleteBelow(entry);
-            }
+            deleteTrees(list(path));
         }
         Files.deleteIfExists(path);
     }

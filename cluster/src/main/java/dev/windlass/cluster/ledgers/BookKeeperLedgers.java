@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** One node's bookie, its client of all bookies, and the repair of its copies. */
 public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
@@ -20,6 +21,8 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     private final Catalog catalog;
     private final LedgerClient client;
     private final BookieSupervisor supervisor;
+
+    private volatile BooleanSupplier catalogIsSound = () -> true;
 
     private BookKeeperLedgers(Peers peers, Catalog catalog, LedgerClient client, BookieSupervisor supervisor) {
         this.peers = peers;
@@ -56,6 +59,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
             catalog.close();
             throw e;
         }
+    }
+
+    /** A voter's disk also holds a copy of the catalog, without which its {@link #copies} are not complete. */
+    public void alsoRequire(BooleanSupplier soundCatalog) {
+        catalogIsSound = soundCatalog;
     }
 
     @Override
@@ -104,7 +112,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     @Override
     public Copies copies() {
         // A node that is about to end must not let the cluster pass for fully replicated.
-        return peers.config().known().departure().isDone() ? Copies.REPAIRING : supervisor.copies();
+        if (peers.config().known().departure().isDone()) {
+            return Copies.REPAIRING;
+        }
+        Copies copies = supervisor.copies();
+        return copies == Copies.COMPLETE && !catalogIsSound.getAsBoolean() ? Copies.REPAIRING : copies;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.platform.Ledgers.Copies;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -127,10 +128,14 @@ final class BookieSupervisor implements AutoCloseable {
             stopRun();
             return;
         }
-        if (current.repairer().isComplete()) {
+        if (canSealWithoutThisNode() && !space.isFull() && current.bookie().refusesRepairFor(peers.giveUpAfter())) {
+            LOG.error("A ledger's file in {} cannot be opened, and so cannot be repaired", directory.store());
+            failures = FAILURES_BEFORE_SETTING_ASIDE;
+            stopRun();
+        } else if (current.repairer().isComplete()) {
             try {
                 current.generation().noteRefilled();
-                directory.discardDamagedStore();
+                directory.discardDamagedStores();
             } catch (IOException e) {
                 waiting.warn(
                         "The ledger store is whole, but what its repair has left cannot be cleared away yet: " + e);
@@ -168,15 +173,12 @@ final class BookieSupervisor implements AutoCloseable {
             for (long ledgerId : held) {
                 requireHeldElsewhere(ledgerId);
             }
-            directory.setStoreAside();
+            Path aside = directory.setStoreAside();
+            failures = 0;
+            LOG.error("The ledger store is damaged. It is now in {}, until other nodes have refilled it", aside);
         } catch (IOException e) {
             waiting.warn("The damaged ledger store cannot be replaced until other nodes answer: " + e.getMessage());
-            return;
         }
-        failures = 0;
-        LOG.error(
-                "The ledger store is damaged. It is now in {}, until other nodes have refilled it",
-                directory.damaged());
     }
 
     private void requireHeldElsewhere(long ledgerId) throws IOException, InterruptedException {

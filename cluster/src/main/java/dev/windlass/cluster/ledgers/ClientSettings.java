@@ -26,14 +26,15 @@ final class ClientSettings {
         settings.setReorderReadSequenceEnabled(true);
         settings.setFirstSpeculativeReadTimeout(300);
 
-        // These limits are generous, because a whole cluster may be slow. StallWatch leaves one bookie much sooner.
         settings.setClientConnectTimeoutMillis(2_000);
-        settings.setReadEntryTimeout(5);
-        settings.setAddEntryTimeout(5);
-        settings.setAddEntryQuorumTimeout(8);
-        settings.setTimeoutMonitorIntervalSec(1);
-        // Each change makes the ledger's record longer.
-        settings.setMaxAllowedEnsembleChanges(100);
+        // A slow line or disk may need any time. SilenceWatch and StallWatch leave a bookie that is silent.
+        settings.setReadEntryTimeout(LONGEST_REQUEST_SECONDS);
+        settings.setAddEntryTimeout(LONGEST_REQUEST_SECONDS);
+        settings.setAddEntryQuorumTimeout(0);
+        settings.setTimeoutMonitorIntervalSec(60);
+
+        // Each change makes the ledger's record longer, and a writer that finds only silent bookies must give up.
+        settings.setMaxAllowedEnsembleChanges(16);
         return settings;
     }
 

@@ -31,6 +31,7 @@ final class ClientThread extends MultiThreadIoEventLoopGroup {
                         .get(LengthFieldBasedFrameDecoder.class)
                         .setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
                 SurplusAnswers.freeIn(connection.pipeline());
+                SilenceWatch.addTo(connection.pipeline());
             }
         });
     }

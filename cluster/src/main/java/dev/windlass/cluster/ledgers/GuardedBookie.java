@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieException.LedgerFencedException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -121,6 +122,18 @@ final class GuardedBookie extends MinimalBookie {
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** Tells whether the entries from {@code first} on that this run has taken are all still there. A start seals the others. */
+    boolean holdsOpenEnd(long ledgerId, long first) {
+        return LongStream.rangeClosed(first, store.highestIdOfRun(ledgerId))
+                .allMatch(entryId -> holdsIntact(ledgerId, entryId));
+    }
+
+    /** Has a ledger's file read anew, since one that is open would hide its deletion. Returns its size. */
+    long reopen(long ledgerId) {
+        store.release(ledgerId);
+        return store.bytesOf(ledgerId);
     }
 
     /** Tells whether a ledger is closed and its file is as long as all its entries, which takes no read. */

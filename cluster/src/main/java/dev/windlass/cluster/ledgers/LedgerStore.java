@@ -7,6 +7,7 @@ import dev.windlass.cluster.disk.DurableFiles;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -50,6 +51,10 @@ final class LedgerStore implements AutoCloseable {
             .removalListener(LedgerStore::releaseIfEvicted)
             .build();
 
+    private final Map<Long, Refusals> refusals = new ConcurrentHashMap<>();
+
+    private record Refusals(long firstNanos, long lastNanos) {}
+
     /** Must be followed by {@link #recover}, and closed even if that fails. */
     LedgerStore(Path directory, Syncer.Device device) throws IOException {
         DurableFiles.createDirectories(directory);
@@ -92,8 +97,21 @@ final class LedgerStore implements AutoCloseable {
     /** Adds an entry even if its ledger is fenced, and completes once it is durable. */
     CompletableFuture<Void> restore(ByteBuf entry) throws IOException {
         StoredLedger ledger = ledger(Entries.ledgerIdOf(entry));
-        ledger.restore(entry);
+        try {
+            ledger.restore(entry);
+        } catch (IOException e) {
+            long now = System.nanoTime();
+            refusals.merge(
+                    ledger.id(), new Refusals(now, now), (earlier, _) -> new Refusals(earlier.firstNanos(), now));
+            throw e;
+        }
+        refusals.remove(ledger.id());
         return makeDurable(ledger, entry);
+    }
+
+    /** Tells whether every try to {@link #restore} an entry of some ledger has failed for so long. */
+    boolean refusesRestoresFor(Duration span) {
+        return refusals.values().stream().anyMatch(tries -> tries.lastNanos() - tries.firstNanos() >= span.toNanos());
     }
 
     /** Like {@link #restore}, but the entry is durable only after the next {@link #checkpoint}. */
@@ -141,6 +159,20 @@ final class LedgerStore implements AutoCloseable {
         return found;
     }
 
+    /** Returns the highest id of an entry that a ledger has been given since the store was opened, or -1. */
+    long highestIdOfRun(long ledgerId) {
+        StoredLedger ledger = ledgers.get(ledgerId);
+        return ledger == null ? -1 : ledger.highestIdOfRun();
+    }
+
+    /** Closes a ledger's file and forgets its index, until they are needed again. */
+    void release(long ledgerId) {
+        StoredLedger ledger = ledgers.get(ledgerId);
+        if (ledger != null) {
+            release(ledger);
+        }
+    }
+
     long bytesOf(long ledgerId) {
         StoredLedger ledger = ledgers.get(ledgerId);
         return ledger == null ? 0 : ledger.fileBytes();
@@ -148,6 +180,7 @@ final class LedgerStore implements AutoCloseable {
 
     void delete(long ledgerId) throws IOException {
         StoredLedger ledger = ledger(ledgerId);
+        refusals.remove(ledgerId);
         ledger.delete();
         ledgers.remove(ledgerId, ledger);
         inUse.invalidate(ledger);

@@ -4,6 +4,7 @@ import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.disk.DurableFiles;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -61,10 +62,16 @@ final class LocalBookie implements AutoCloseable {
         } catch (BookieException | KeeperException | ReplicationException | SecurityException e) {
             throw new IOException(e);
         }
+        ArrivalNotices.addTo(server);
         server.start();
         upkeep.start();
         requireHealthy();
         return bookie;
+    }
+
+    /** Tells whether some ledger's file has taken none of the entries that were to repair it for so long. */
+    boolean refusesRepairFor(Duration span) {
+        return store.refusesRestoresFor(span);
     }
 
     void requireHealthy() throws IOException {

@@ -156,6 +156,10 @@ final class Peers {
         return silence.compareTo(giveUpAfter.dividedBy(3)) >= 0;
     }
 
+    Duration giveUpAfter() {
+        return giveUpAfter;
+    }
+
     Set<Integer> retiring() {
         return config.known().lineup().retiring();
     }

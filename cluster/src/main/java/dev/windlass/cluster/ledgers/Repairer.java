@@ -2,12 +2,14 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.ledgers.Catalog.CheckRequest;
 import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
+import dev.windlass.engine.platform.DataLoss;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -32,6 +34,8 @@ final class Repairer implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(5);
+    private static final int SCRUBBED_LEDGERS_PER_TURN = 4;
+    private static final int SCRUBBED_BYTES_PER_TURN = 8 << 20;
     private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
     /** An engine that takes longer may be waiting for a repair itself. */
@@ -59,6 +63,9 @@ final class Repairer implements AutoCloseable {
 
     /** Only the finished fragments of these need a check, so their writers are left alone. */
     private final DueLedgers requested = new DueLedgers();
+
+    /** Those with entries of which no copy is left. No work would help, so they are only looked at in their turn. */
+    private final Set<Long> lost = ConcurrentHashMap.newKeySet();
 
     private final Queue<Long> scrubQueue = new ArrayDeque<>();
     private Catalog.Index index = Catalog.Index.UNREAD;
@@ -93,7 +100,9 @@ final class Repairer implements AutoCloseable {
     }
 
     void suspect(long ledgerId) {
-        inDoubt.add(ledgerId);
+        if (!lost.contains(ledgerId)) {
+            inDoubt.add(ledgerId);
+        }
     }
 
     boolean isComplete() {
@@ -126,7 +135,7 @@ final class Repairer implements AutoCloseable {
                 () -> requested.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), this::isClosed),
                 () -> unread.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), () -> isClosed() || givesWay()),
                 () -> relocator.round(index.ledgers(), this::isClosed),
-                () -> scrubOne(bookie));
+                () -> scrub(bookie));
         try {
             do {
                 round(chores);
@@ -188,14 +197,23 @@ final class Repairer implements AutoCloseable {
             long first = nextWhere(bookie, ledgerId, fragment.first(), fragment.end(), false);
             while (first < fragment.end()) {
                 long end = nextWhere(bookie, ledgerId, first + 1, fragment.end(), true);
-                client.copy(ledgerId, first, end, self);
+                try {
+                    client.copy(ledgerId, first, end, self);
+                } catch (IOException e) {
+                    if (!(e.getCause() instanceof DataLoss loss)) {
+                        throw e;
+                    }
+                    lost.add(ledgerId);
+                    LOG.error("Reads that need these entries will fail. {}", loss.getMessage());
+                    return;
+                }
                 first = nextWhere(bookie, ledgerId, end, fragment.end(), false);
             }
         }
     }
 
-    /** Finds damage in entries that nobody reads. It seals nothing. */
-    private void scrubOne(GuardedBookie bookie) throws IOException, InterruptedException {
+    /** Finds damage in entries that nobody reads. It seals only a ledger whose open end is damaged here. */
+    private void scrub(GuardedBookie bookie) throws IOException, InterruptedException {
         if (System.nanoTime() - nextScrubNanos < 0 || givesWay()) {
             return;
         }
@@ -204,11 +222,26 @@ final class Repairer implements AutoCloseable {
             scrubQueue.addAll(index.ledgers());
         }
         scrubQueue.retainAll(index.ledgers());
-        Long ledgerId = scrubQueue.poll();
-        if (ledgerId != null) {
-            Futures.awaitUnlessDeleted(catalog.read(ledgerId))
-                    .filter(record -> !holdsAll(bookie, record.getValue()))
-                    .ifPresent(_ -> requested.add(ledgerId));
+        lost.retainAll(index.ledgers());
+        long bytes = 0;
+        for (int count = 0;
+                count < SCRUBBED_LEDGERS_PER_TURN && bytes < SCRUBBED_BYTES_PER_TURN && !scrubQueue.isEmpty();
+                count++) {
+            long ledgerId = scrubQueue.remove();
+            bytes += bookie.reopen(ledgerId);
+            Futures.awaitUnlessDeleted(catalog.read(ledgerId)).ifPresent(record -> scrub(bookie, record.getValue()));
+        }
+    }
+
+    private void scrub(GuardedBookie bookie, LedgerMetadata ledger) {
+        long ledgerId = ledger.getLedgerId();
+        if (LedgerRecords.holdsOpenEnd(ledger, self)
+                && !bookie.holdsOpenEnd(ledgerId, ledger.getAllEnsembles().lastKey())) {
+            suspect(ledgerId);
+        } else if (holdsAll(bookie, ledger)) {
+            lost.remove(ledgerId);
+        } else if (!lost.contains(ledgerId)) {
+            requested.add(ledgerId);
         }
     }
 

@@ -17,13 +17,15 @@ import org.apache.bookkeeper.common.util.nativelib.NativeUtils;
  * cluster-NAME   an empty file, named for the cluster whose catalog describes the store
  * store-2/       see {@link LedgerStore} and {@link StoreGeneration}; the number is the format's version
  * store-1/       the store of an earlier release, until it has been {@linkplain EntryLogImport imported}
- * damaged/       a store that would not start, kept until its copies have been made again
+ * damaged/       a store that would not start or could not be repaired, kept until its copies have been made again
  * </pre>
  */
 final class StoreDirectory {
     private static final String STORE_PREFIX = "store-";
     private static final String STORE = STORE_PREFIX + 2;
     private static final String OLD_STORE = STORE_PREFIX + 1;
+
+    private static final String DAMAGED = "damaged";
 
     private final Path root;
 
@@ -68,10 +70,6 @@ final class StoreDirectory {
                         .anyMatch(name -> name.equals(OLD_STORE) || LedgerStore.mayHoldEntries(name));
     }
 
-    Path damaged() {
-        return root.resolve("damaged");
-    }
-
     /** BookKeeper's library for checksums would unpack itself into the temporary directory, and stay there when the node is killed. */
     void loadNativeLibrary() throws IOException {
         Path directory = root.resolve("native");
@@ -83,17 +81,21 @@ final class StoreDirectory {
         }
     }
 
-    /** Empties the store. If an earlier one is still set aside, that one is the fuller, and stays. */
-    void setStoreAside() throws IOException {
-        if (Files.exists(damaged())) {
-            DurableFiles.deleteTree(store());
-        } else {
-            DurableFiles.rename(store(), damaged());
+    /** Empties the store. It only renames, since a store that will not open may well have files that cannot be deleted. */
+    Path setStoreAside() throws IOException {
+        Path aside = root.resolve(DAMAGED);
+        for (int number = 2; Files.exists(aside); number++) {
+            aside = root.resolve(DAMAGED + "-" + number);
         }
+        DurableFiles.rename(store(), aside);
+        return aside;
     }
 
-    void discardDamagedStore() throws IOException {
-        DurableFiles.deleteTree(damaged());
+    /** Deletes what it can of the stores that were set aside, and then fails if anything is left. */
+    void discardDamagedStores() throws IOException {
+        DurableFiles.deleteTrees(DurableFiles.list(root).stream()
+                .filter(file -> file.getFileName().toString().startsWith(DAMAGED))
+                .toList());
     }
 
     private static synchronized void unpackAndLoad(String directory) throws IOException {

@@ -104,7 +104,11 @@ final class StoredLedger {
         LedgerScan found = scan();
         if (!found.index().has(entryId)) {
             requireWhole(found);
-            throw found.mayHaveLost(entryId)
+            boolean hasLostItsEnd = entryId >= 0
+                    && entryId <= highestIdOfRun
+                    && !found.index().has(highestIdOfRun)
+                    && !file.isDeleted();
+            throw hasLostItsEnd || found.mayHaveLost(entryId)
                     ? new DamagedEntryException(id, entryId)
                     : new NoEntryException(id, entryId);
         }
@@ -123,6 +127,10 @@ final class StoredLedger {
     /** Returns the highest id of an entry below the given one, or -1. */
     synchronized long lastEntryBefore(long entryId) throws IOException {
         return scan().index().lastBefore(entryId);
+    }
+
+    synchronized long highestIdOfRun() {
+        return highestIdOfRun;
     }
 
     long fileBytes() {

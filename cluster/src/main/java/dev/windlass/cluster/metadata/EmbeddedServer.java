@@ -81,6 +81,11 @@ final class EmbeddedServer extends QuorumPeer {
         return writer;
     }
 
+    /** Returns the state in memory. It outlasts the server, which only lets go of it. */
+    Image image() {
+        return new Image(database.getDataTree(), database.getSessionWithTimeOuts());
+    }
+
     /** Tells whether this server leads or follows, or is about to. */
     boolean isActive() {
         return getPeerState() != ServerState.LOOKING;

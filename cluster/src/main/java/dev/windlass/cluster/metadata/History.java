@@ -1,5 +1,7 @@
 package dev.windlass.cluster.metadata;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.disk.Mark;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.server.persistence.TxnLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,9 @@ final class History {
     private final Object snapshotLock = new Object();
     private volatile long snapshotPosition;
     private volatile long position;
+
+    /** Of the whole file of the snapshot that this process wrote last. */
+    private volatile long snapshotChecksum;
 
     /** Whether a file could not be read at all, so that it may hold writes beyond the position. */
     private volatile boolean unreadable;
@@ -197,6 +203,20 @@ final class History {
         }
     }
 
+    /** Reads the files of a running server back, and tells whether they still reach the position. */
+    boolean isWhole() {
+        synchronized (snapshotLock) {
+            long wanted = position;
+            try {
+                return checksumOf(directory.resolve(Util.makeSnapshotName(snapshotPosition))) == snapshotChecksum
+                        && logReaches(wanted);
+            } catch (IOException | RuntimeException e) {
+                LoggerFactory.getLogger(History.class).warn("{} cannot be read back: {}", root, e.toString());
+                return false;
+            }
+        }
+    }
+
     /** Syncs the name of a log that ZooKeeper has begun, which ZooKeeper itself does not. */
     void syncNames() throws IOException {
         DurableFiles.sync(directory);
@@ -213,6 +233,26 @@ final class History {
                 DurableFiles.sync(witness.get().directory());
             }
         }
+    }
+
+    /** It reads no further than {@code wanted}, since a later write may be under way. */
+    private boolean logReaches(long wanted) throws IOException {
+        long next = snapshotPosition + 1;
+        if (next > wanted) {
+            return true;
+        }
+        try (TxnLog.TxnIterator log = new FileTxnLog.FileTxnIterator(directory.toFile(), next)) {
+            for (; log.getHeader() != null && log.getHeader().getZxid() == next; log.next()) {
+                if (next++ == wanted) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static long checksumOf(Path file) throws IOException {
+        return MoreFiles.asByteSource(file).hash(Hashing.crc32c()).padToLong();
     }
 
     /** ZooKeeper's readers take an error of the disk for the end of a log. */
@@ -233,6 +273,7 @@ final class History {
         state.write(draft);
         Path snapshot = directory.resolve(Util.makeSnapshotName(state.position()));
         DurableFiles.sync(draft);
+        snapshotChecksum = checksumOf(draft);
         DurableFiles.rename(draft, snapshot);
         snapshotPosition = state.position();
         return snapshot;

@@ -28,11 +28,15 @@ public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+    private static final Duration READ_BACK_INTERVAL = Duration.ofSeconds(10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
     /** Elections take well under a second, unless their connections are stuck. */
     private static final int CHECKS_BEFORE_RECONNECTING = 20;
     /** A start that fails although there was room is tried again, since others may have taken the room meanwhile. */
     private static final int START_ATTEMPTS = 5;
+
+    /** The writes that have been logged take a moment to be committed. */
+    private static final int CHECKS_FOR_LAST_COMMITS = 10;
 
     private static final int EXIT_STATUS = 70;
 
@@ -45,11 +49,14 @@ public final class Voter implements AutoCloseable {
     private final History history;
     private final GateServer gateServer;
     private final Thread supervisor;
+    private final Thread fileCheck =
+            Thread.ofPlatform().name("voter-files").daemon().unstarted(this::checkFiles);
     private volatile @Nullable EmbeddedServer server;
 
     /** No server of any other electorate runs here. */
     private volatile @Nullable Electorate electorate;
 
+    private volatile boolean filesAreDamaged;
     private volatile boolean closed;
 
     private Voter(NodeConfig config) throws IOException {
@@ -75,6 +82,7 @@ public final class Voter implements AutoCloseable {
         }
         if (config.isVoter()) {
             voter.supervisor.start();
+            voter.fileCheck.start();
         }
         return voter;
     }
@@ -83,6 +91,7 @@ public final class Voter implements AutoCloseable {
     public void close() {
         closed = true;
         supervisor.interrupt();
+        fileCheck.interrupt();
         try (gateServer) {
             if (supervisor.isAlive()) {
                 supervisor.join(STOP_TIMEOUT);
@@ -93,6 +102,11 @@ public final class Voter implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Tells whether this node's copy of the metadata is whole as far as is known, or it needs none. */
+    public boolean isSound() {
+        return !config.isVoter() || (server != null && !filesAreDamaged);
     }
 
     /** Returns the running server, if there is one. */
@@ -148,10 +162,50 @@ public final class Voter implements AutoCloseable {
                     checksWithoutLeader = 0;
                 }
                 running.checkPace(config.known().isSlow(config.id()));
+                if (filesAreDamaged) {
+                    mendFromMemory(running);
+                    return Optional.of("Its files in " + history.root() + " were damaged");
+                }
             }
             Thread.sleep(CHECK_INTERVAL);
         }
         return Optional.empty();
+    }
+
+    /** Nothing else reads a running voter's files, until another voter copies them or this one starts again. */
+    private void checkFiles() {
+        try {
+            while (true) {
+                Thread.sleep(READ_BACK_INTERVAL);
+                EmbeddedServer running = server;
+                // Between two servers the files are being replaced.
+                if (running != null && !history.isWhole() && server == running) {
+                    filesAreDamaged = true;
+                }
+            }
+        } catch (InterruptedException _) {
+            // The voter is stopping.
+        }
+    }
+
+    /**
+     * Stops a server, and writes its history anew if its memory has all of that. A lone voter has no other source. Otherwise the
+     * disk goes to the boot gate as a bad one.
+     */
+    private void mendFromMemory(EmbeddedServer running) throws InterruptedException {
+        Image memory = running.image();
+        try {
+            running.writer().close();
+            for (int checks = 0; checks < CHECKS_FOR_LAST_COMMITS && memory.position() < history.position(); checks++) {
+                Thread.sleep(CHECK_INTERVAL);
+            }
+            stopServer();
+            if (memory.position() >= history.position()) {
+                history.restart(memory, history.promisedEpoch());
+            }
+        } catch (IOException e) {
+            LOG.warn("Node {} could not write its metadata anew: {}", config.id(), e.toString());
+        }
     }
 
     /** Starts no server if this process is not among the voters. */
@@ -171,6 +225,7 @@ public final class Voter implements AutoCloseable {
             awaitRoom();
             try {
                 if (new BootGate(config, wanted, history).pass(own)) {
+                    filesAreDamaged = false;
                     server = EmbeddedServer.start(config, wanted, history);
                     return;
                 }

@@ -11,6 +11,7 @@ import dev.windlass.engine.platform.Ledgers.Copies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -228,6 +229,57 @@ class BadDiskTest {
         ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 60));
 
         assertNodeTwoAloneHolds(ledgers, 60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageToAnOpenLedgerThatNobodyReadsIsFoundAndRepaired(boolean deleted) throws Exception {
+        cluster.awaitComplete();
+        long ledgerId = write(cluster.node(0), 10).id();
+        if (deleted) {
+            Files.delete(cluster.fileOf(2, ledgerId));
+        } else {
+            cluster.flipBit(2, Samples.storedIds(ledgerId, 5), 32);
+        }
+
+        TestCluster.await("the ledger is sealed", () -> cluster.record(ledgerId).isClosed());
+
+        assertNodeTwoAloneHolds(List.of(ledgerId), 10);
+    }
+
+    @Test
+    void aLedgerWhoseFileNeverOpensIsRepairedInANewStore() throws Exception {
+        long ledgerId = cluster.writeAndClose(10);
+        cluster.stop(2);
+        var _ = cluster.makeUnreadable(cluster.fileOf(2, ledgerId));
+
+        cluster.start(2);
+
+        assertNodeTwoAloneHolds(List.of(ledgerId), 10);
+    }
+
+    /** A start of the bookie would seal the open ledger. */
+    @Test
+    void whatCannotBeDeletedLeavesTheBookieAndOtherDeletionsAlone() throws Exception {
+        List<Long> garbage = new ArrayList<>();
+        for (int count = 0; count < 6; count++) {
+            garbage.add(cluster.writeAndClose(1));
+        }
+        cluster.awaitComplete();
+        Ledgers.Writer writer = write(cluster.node(0), 5);
+        List<Long> stuck = garbage.subList(0, 5);
+        stuck.forEach(ledgerId -> cluster.node(0).delete(ledgerId).join());
+        for (long ledgerId : stuck) {
+            Files.deleteIfExists(cluster.fileOf(2, ledgerId));
+            Files.createDirectories(cluster.fileOf(2, ledgerId).resolve("within"));
+        }
+
+        cluster.node(0).delete(garbage.getLast()).join();
+        TestCluster.await("its file is gone", () -> Files.notExists(cluster.fileOf(2, garbage.getLast())));
+        try (var _ = cluster.makeUndeletable(cluster.dataDir(2).resolve("ledgers/damaged"))) {
+            Thread.sleep(3_000);
+            assertHolds(append(writer, 5), 10);
+        }
     }
 
     @Test

@@ -76,6 +76,19 @@ class SoleCopyTest {
     }
 
     @Test
+    void aNodeThatCanDoNothingAboutALossIsNotKeptRecovering() throws Exception {
+        long ledgerId = cluster.writeAndClose(20);
+        cluster.stop(0);
+        cluster.flipBit(0, Samples.storedIds(ledgerId, 10), 32);
+        cluster.start(0);
+
+        cluster.awaitComplete();
+
+        assertLost(cluster.node(0).seal(ledgerId).join().read(0, 20), "entry 10 of ledger " + ledgerId);
+        assertThat(cluster.node(0).copies()).isEqualTo(Ledgers.Copies.COMPLETE);
+    }
+
+    @Test
     void nothingIsConfirmedThatTheCatalogHasNotHeardOf() throws Exception {
         Ledgers.Writer writer = write(cluster.node(0), 5);
         cluster.stopZooKeeper();

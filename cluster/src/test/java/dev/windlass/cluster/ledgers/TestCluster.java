@@ -242,6 +242,17 @@ final class TestCluster implements AutoCloseable {
         };
     }
 
+    /** Creates a directory whose contents cannot be deleted, even by root, since their paths are too long. */
+    AutoCloseable makeUndeletable(Path directory) throws IOException {
+        String levels = ("x".repeat(250) + "/").repeat(10);
+        Path lower = root.resolve("lower");
+        Path upper = root.resolve("upper");
+        Files.createDirectories(lower.resolve(levels));
+        Files.move(lower, Files.createDirectories(upper.resolve(levels)).resolve("lower"));
+        Files.move(upper, directory);
+        return () -> Files.move(directory.resolve(levels).resolve("lower"), lower);
+    }
+
     /** Sealing an open ledger would store its last entries a second time. */
     long writeAndClose(int entries) throws Exception {
         Ledgers.Writer writer = Samples.write(node(0), entries);

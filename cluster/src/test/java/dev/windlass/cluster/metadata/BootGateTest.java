@@ -206,6 +206,30 @@ class BootGateTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPSHOT_FLIPPED", "LOGS_TRUNCATED"})
+    void aRunningVoterFindsDamageInItsFilesAndWritesThemAnew(Damage damage) throws Exception {
+        try (Voters voters = new Voters(root, 1)) {
+            voters.start(0);
+            counter.advance(voters.client(0), 10);
+            long written = Image.read(voters.disk(0)).position();
+
+            damage.applyTo(voters.disk(0), new Random(1));
+            assertThat(Image.read(voters.disk(0)).position()).isLessThan(written);
+
+            Voters.await(
+                    "a new epoch",
+                    () -> new History(voters.disk(0))
+                            .parts().stream()
+                                    .anyMatch(part ->
+                                            part.getFileName().toString().startsWith("snapshot.2")));
+            voters.awaitServing(0);
+            voters.stop(0);
+            voters.start(0);
+            counter.advance(voters.client(0), 1);
+        }
+    }
+
     /** Voter 0 misses ten writes, and voter 1, which confirmed them, then suffers the damage. All end up stopped. */
     private void leaveTheOnlySoundCopyOnVoterTwo(Voters voters, Damage damage) throws Exception {
         voters.start(voters.all());
