@@ -85,10 +85,11 @@ public final class KnownNodes {
         if (heard.is(id, NodeList.State.RETIRED)) {
             depart(new Departure(Departure.STAY_DOWN, "it has been retired. Its data is no longer needed"));
         } else if (served && id < heard.size() && !isListed(heard)) {
-            depart(new Departure(
-                    Departure.STAY_DOWN,
-                    "it has been replaced by the node at " + heard.addressOf(id)
-                            + ". Its data is no longer needed, and must be removed before this machine joins again"));
+            depart(
+                    new Departure(
+                            Departure.STAY_DOWN,
+                            "it has been replaced by the node at " + heard.addressOf(id)
+                                    + ". Disable its service. Its data is no longer needed, and must be removed before this machine joins again"));
         }
         notifyAll();
     }

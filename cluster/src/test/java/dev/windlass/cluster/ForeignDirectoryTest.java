@@ -3,6 +3,7 @@ package dev.windlass.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.cluster.disk.ClusterStamp;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.disk.NodeListFile;
 import dev.windlass.engine.memory.MemoryAccount;
@@ -186,6 +187,27 @@ class ForeignDirectoryTest {
         assertHolds(start("empty", 2, 3), "original");
     }
 
+    /** The new disk's node was started with a list that is not the first, and whose other addresses have been given up since. */
+    @Test
+    void aVoterOnANewDiskIsToldOfItsClusterThoughAllThePeersThatItKnowsHaveMoved() throws Exception {
+        List<NodeAddress> all = config(LATER, 0, 5).nodes();
+        List<NodeAddress> present = List.of(all.get(0), all.get(3), all.get(4));
+        NodeList agreed = new NodeList(42, 6, 3, NodeList.first(present).entries(), NodeList.Step.NONE);
+        UUID cluster = UUID.randomUUID();
+        Path peer = Files.createDirectories(directory(LATER, 1));
+        new NodeListFile(peer).write(agreed);
+        new ClusterStamp(peer).write(cluster);
+        start(new NodeConfig(1, present, peer, "127.0.0.1"));
+
+        NodeConfig renewed = start("empty", 0, 3).config();
+
+        while (renewed.known().list().version() == 0) {
+            Thread.sleep(20);
+        }
+        assertThat(renewed.known().list()).isEqualTo(agreed);
+        assertThat(renewed.identity().get()).contains(cluster);
+    }
+
     /** Starts three nodes, and stops them once they have stored the cluster's name and added to its lineage. */
     private void runOnce(String cluster) throws Exception {
         List<Node> nodes = start(cluster, cluster, cluster);
@@ -290,7 +312,10 @@ class ForeignDirectoryTest {
     }
 
     private Node start(String cluster, int id, int size) {
-        NodeConfig config = config(cluster, id, size);
+        return start(config(cluster, id, size));
+    }
+
+    private Node start(NodeConfig config) {
         FutureTask<ClusterPlatform> start =
                 new FutureTask<>(() -> ClusterPlatform.start(config, 1 << 20, MemoryAccount.unlimited(), _ -> {}));
         running.add(new Node(config, start, Thread.ofPlatform().daemon().start(start)));

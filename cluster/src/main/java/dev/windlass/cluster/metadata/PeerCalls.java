@@ -58,12 +58,14 @@ public final class PeerCalls {
         }
     }
 
-    /** A caller may have the wrong address, so only a list of this node's own cluster is taken from it. */
+    /** A caller may have the wrong address, so only a list of this node's own cluster is taken from it. A node that has joined by a
+     * step, and has lost its list since, knows that cluster only by its own place in it. */
     static void answerLists(
             GateQuestion.ExchangeLists question, Optional<UUID> cluster, DataOutputStream out, KnownNodes known)
             throws IOException {
         Optional<NodeList> offered = Optional.ofNullable(question.list())
-                .filter(list -> list.cluster() == known.list().cluster());
+                .filter(list -> list.cluster() == known.list().cluster()
+                        || (known.list().version() == 0 && cluster.isPresent() && known.isListed(list)));
         new Introduction(cluster, offered, false).adoptList(known);
         INTRODUCTION.write(out, new Reply(agreedList(known), known.isWaitingToJoin()));
     }

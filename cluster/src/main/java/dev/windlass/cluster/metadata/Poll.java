@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * @param afterBarrier whether the other voters had committed a write of the asker's before they were asked
  */
 record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBarrier) {
-    private static final int FEWEST_VOTERS_BEFORE_A_CHANGE = 3;
+    static final int FEWEST_VOTERS_BEFORE_A_CHANGE = 3;
 
     /**
      * Tells whether an acknowledgement from before the asker's crash may yet commit a write that no answer shows. A

@@ -29,6 +29,7 @@ public final class Voter implements AutoCloseable {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration READ_BACK_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration TIME_TO_BE_TOLD = Duration.ofSeconds(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
     /** Elections take well under a second, unless their connections are stuck. */
     private static final int CHECKS_BEFORE_RECONNECTING = 20;
@@ -221,6 +222,9 @@ public final class Voter implements AutoCloseable {
             if (cluster.isPresent()) {
                 config.identity().bind(cluster.get(), "The metadata in " + history.root());
             }
+            if (failures == 0 && own.position() == 0 && isToldOfOtherVoters(wanted)) {
+                continue;
+            }
             electorate = wanted;
             awaitRoom();
             try {
@@ -237,6 +241,20 @@ public final class Voter implements AutoCloseable {
                 Thread.sleep(RETRY_INTERVAL);
             }
         }
+    }
+
+    /**
+     * An empty voter may belong to a cluster whose other voters have moved, while their old machines, emptied too, answer at the
+     * addresses that it knows. The true voters tell it their list twice a second, so it waits for that before it is counted.
+     */
+    private boolean isToldOfOtherVoters(Electorate known) throws InterruptedException {
+        long deadline = System.nanoTime() + TIME_TO_BE_TOLD.toNanos();
+        while (known.voters().size() >= Poll.FEWEST_VOTERS_BEFORE_A_CHANGE
+                && config.known().list().version() == 0
+                && System.nanoTime() - deadline < 0) {
+            Thread.sleep(CHECK_INTERVAL);
+        }
+        return !config.ownElectorate().equals(Optional.of(known));
     }
 
     private void stopServer() throws InterruptedException {

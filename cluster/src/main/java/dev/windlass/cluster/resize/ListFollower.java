@@ -21,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,6 +84,7 @@ public final class ListFollower implements AutoCloseable {
             while (true) {
                 Future<Void> glance = register.glance();
                 while (!isOver(glance)) {
+                    remindOtherVoters();
                     askSomePeer();
                 }
                 save(known.list());
@@ -102,6 +104,17 @@ public final class ListFollower implements AutoCloseable {
             return false;
         }
         return true;
+    }
+
+    /** Without a quorum there is no {@link Steward} to do this. */
+    private void remindOtherVoters() {
+        NodeList list = known.list();
+        if (list.version() > 0 && config.ownElectorate().isPresent()) {
+            ListWriter writer = new ListWriter(config, register);
+            IntStream.range(0, list.electorate().voters().size())
+                    .filter(voter -> voter != config.id())
+                    .forEach(voter -> Thread.startVirtualThread(() -> writer.tell(voter, list.addressOf(voter))));
+        }
     }
 
     /** Either list may be the one that is out of date. */

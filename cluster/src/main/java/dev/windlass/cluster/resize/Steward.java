@@ -6,6 +6,7 @@ import dev.windlass.cluster.NodeList.Newcomer;
 import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.cluster.metadata.PeerCalls;
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,9 +42,8 @@ final class Steward {
             for (long round = 0; ; round++) {
                 Thread.sleep(INTERVAL);
                 NodeList list = config.known().list();
-                boolean remind = list.version() > 0 && round % ROUNDS_PER_REMINDER == 0;
-                if (list.isChanging() || remind) {
-                    act(new Readiness(list, engine.status()), remind);
+                if (list.version() > 0 && config.isVoter()) {
+                    act(new Readiness(list, engine.status()), round % ROUNDS_PER_REMINDER == 0);
                 }
             }
         } catch (InterruptedException _) {
@@ -51,7 +51,7 @@ final class Steward {
         }
     }
 
-    private void act(Readiness readiness, boolean remind) throws InterruptedException {
+    private void act(Readiness readiness, boolean remindAll) throws InterruptedException {
         if (!Objects.equals(readiness.status().coordinator(), config.id())) {
             return;
         }
@@ -61,9 +61,7 @@ final class Steward {
         } catch (IOException e) {
             LOG.debug("A step could not go on, and will be tried again", e);
         }
-        if (remind) {
-            remindSilentNodes(readiness);
-        }
+        remindSilentNodes(readiness, remindAll);
     }
 
     private void begin(Readiness readiness) throws IOException, InterruptedException {
@@ -97,10 +95,13 @@ final class Steward {
         }
     }
 
-    /** A node with an empty disk may know only addresses that have all been given up, and then cannot ask anybody. */
-    private void remindSilentNodes(Readiness readiness) {
+    /** A node with an empty disk may know only addresses that have all been given up, and then cannot ask anybody. A
+     * voter is told in every round, since it would soon begin a new cluster with whatever else is empty at those addresses.
+     */
+    private void remindSilentNodes(Readiness readiness, boolean all) {
         readiness.status().nodes().stream()
                 .filter(node -> node.state() == ClusterStatus.NodeState.DOWN)
+                .filter(node -> all || node.id() < EngineSettings.MAX_VOTERS)
                 .forEach(node -> Thread.startVirtualThread(
                         () -> writer.tell(node.id(), readiness.list().addressOf(node.id()))));
     }

@@ -8,6 +8,7 @@ import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.Mark;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -84,6 +85,20 @@ class BootGateTest {
             }
             voters.awaitServing(voters.all());
             counter.advance(voters.client(0), 1);
+        }
+    }
+
+    @Test
+    void emptyVotersLeaveTimeToBeToldOfTheirClusterBeforeTheyBeginOne() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.start(1, 2);
+            Thread.sleep(2_000);
+            long startNanos = System.nanoTime();
+
+            voters.start(0);
+            Voters.await("voter 0 to pass the gate", () -> voters.passedGate(0));
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(2));
         }
     }
 
