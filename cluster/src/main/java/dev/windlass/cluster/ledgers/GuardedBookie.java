@@ -101,13 +101,11 @@ final class GuardedBookie extends MinimalBookie {
     public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
         try {
             return entryId == BookieProtocol.LAST_ADD_CONFIRMED ? readLast(ledgerId) : readOrReport(ledgerId, entryId);
-        } catch (NoLedgerException | NoEntryException _) {
+        } catch (NoLedgerException | NoEntryException missing) {
             if (generation.hasForgotten(ledgerId)) {
                 throw new BookieException.BookieUnauthorizedAccessException();
             }
-            throw heldAtStart.contains(ledgerId)
-                    ? new NoLedgerException(ledgerId)
-                    : new NoEntryException(ledgerId, entryId);
+            throw heldAtStart.contains(ledgerId) ? new NoLedgerException(ledgerId) : missing;
         }
     }
 
