@@ -289,14 +289,15 @@ class KafkaSourceTest extends SourceFixture {
         try (Topics topics = new Topics(settings(NEVER, NEVER));
                 LogProbe probe = new LogProbe(settings(NEVER, NEVER), topics, topics.prepare(cluster.id))) {
             Position start = new Position(0, 0);
-            List<Sighting> empty = List.of(new Sighting(PARTITIONS, start, Times.NONE, start, false, false));
-            assertThat(probe.withHiddenRecords(empty)).isNotEqualTo(empty);
+            List<Sighting> known = List.of(new Sighting(0, start, Times.NONE, start, false, false));
+            List<Sighting> added = List.of(new Sighting(PARTITIONS, start, Times.NONE, start, false, false));
+            await(() -> probe.withHiddenRecords(known).equals(known));
 
             admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
                     .all()
                     .get();
 
-            await(() -> probe.withHiddenRecords(empty).equals(empty));
+            await(() -> probe.withHiddenRecords(added).equals(added));
         }
     }
 
