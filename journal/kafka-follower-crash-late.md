@@ -12,6 +12,11 @@ That alone is not enough, because producers keep records back during a failure: 
 has waited a second, or a leader has been silent or replaced, the partition stays at the moment before the failure for another 30 s. On a live topic `--idle-after` is now how long
 after a window's end a quiet partition is waited for.
 
+The first version took the partitions from the asking consumer's cached metadata, so one that was added seemed to hide records. A shorter age for that cache did not mend it, since a consumer
+renews it only while it has a question to ask. My first test missed this, because it never filled the cache.
+
+With default settings, no link was late on real brokers after a follower or a leader was killed or paused.
+
 A default `--idle-after` of a minute would have been simpler, but would delay every window of a topic with one quiet partition.
 
 **Tests.** `FailedBrokerTest.recordsPastTheHighWatermarkAreNoticed`, and in `WatermarkTest` those on a follower, a new leader and a quiet partition.

@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -63,10 +65,11 @@ final class LogProbe implements AutoCloseable {
         Map<Integer, Position> seemingEnds = sightings.stream()
                 .filter(sighting -> sighting.isCaughtUp() && sighting.read().hasEpoch())
                 .collect(toMap(Sighting::partition, Sighting::read));
+        Set<Integer> unknown = new HashSet<>(seemingEnds.keySet());
         Map<Node, Map<TopicPartition, Integer>> byLeader = new HashMap<>();
         for (PartitionInfo info : consumer.partitionsFor(commits.topic(), PATIENCE)) {
             Position end = seemingEnds.get(info.partition());
-            if (end != null) {
+            if (end != null && info.leader() != null) {
                 byLeader.computeIfAbsent(info.leader(), _ -> new HashMap<>())
                         .put(new TopicPartition(info.topic(), info.partition()), end.epoch());
             }
@@ -79,9 +82,24 @@ final class LogProbe implements AutoCloseable {
                 // A leader that does not answer may have anything.
             }
         }
+        byLeader.values().forEach(asked -> asked.keySet().forEach(partition -> unknown.remove(partition.partition())));
+        findLeaders(unknown);
         return sightings.stream()
                 .map(sighting -> seemingEnds.containsKey(sighting.partition()) ? sighting.hidingRecords() : sighting)
                 .toList();
+    }
+
+    /** A consumer renews what it knows of a topic only while it has a question to ask. */
+    private void findLeaders(Set<Integer> partitions) {
+        try {
+            var _ = consumer.beginningOffsets(
+                    partitions.stream()
+                            .map(number -> new TopicPartition(commits.topic(), number))
+                            .toList(),
+                    Topics.END_OFFSET_PATIENCE);
+        } catch (RetriableException _) {
+            // The next look tries again.
+        }
     }
 
     /**
