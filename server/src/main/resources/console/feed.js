@@ -1,6 +1,7 @@
 // Reads server-sent events. It uses fetch, because an EventSource cannot send a token.
 
 import { Api, pause } from './api.js';
+import { readStatus } from './status.js';
 
 const RECONNECT_MS = 2000;
 
@@ -41,8 +42,8 @@ export async function follow({ open, onEvent, onBreak = () => {}, signal = new A
   }
 }
 
-/** Calls back with the latest window's number whenever the node has said something, which it does every 5 s. */
-export function followWindows(onNews) {
+/** Gives `onNews` the latest window's number whenever the node has said something, which it does every 5 s. */
+export function followWindows({ onNews, onBreak }) {
   let latest = -1;
   function hear(window) {
     latest = Number(window ?? latest);
@@ -50,10 +51,10 @@ export function followWindows(onNews) {
   }
   async function open(api) {
     const stream = await api.open('v1/events');
-    hear((await api.get('v1/status')).published);
+    hear((await readStatus(api)).published);
     return stream;
   }
-  follow({ open, onEvent: ({ id }) => hear(id) });
+  follow({ open, onEvent: ({ id }) => hear(id), onBreak });
 }
 
 /** Yields the fields of each event. A stream has no end, so it fails unless its reader leaves first. */

@@ -56,10 +56,12 @@ function otherNodes(status) {
     offers.length > 0 && [' Open this view on', offers]];
 }
 
-/** Leaves an element alone while it would stay the same or is selected, so that its text can be copied. */
+/** Leaves an element alone while it would stay the same. A selected one stops counting, so that its text can be copied. */
 function update(element, content) {
   const next = html('span', {}, content);
-  if (next.innerHTML !== element.innerHTML && (getSelection().isCollapsed || !getSelection().containsNode(element, true))) {
+  const isSelected = !getSelection().isCollapsed && getSelection().containsNode(element, true);
+  const gist = ({ innerHTML }) => (isSelected ? innerHTML.replace(/\d+ (s|min)\b/g, '') : innerHTML);
+  if (gist(next) !== gist(element)) {
     element.replaceChildren(...next.childNodes);
   }
 }

@@ -3,7 +3,8 @@
 // A view is a module that exports `title` and `render({ api, signal, params, summary, updateInPlace })`. That resolves
 // to its elements. `readsWindow` gives it the window bar and that window's `summary`. If the view `worksWithoutWindow`,
 // the summary is null until the first window is published. `live` renders it again as time passes, unless it has handed
-// `updateInPlace` a function that takes each later window's summary.
+// `updateInPlace` a function that takes each later window's summary. If the view `changesBetweenWindows`, that happens
+// every few seconds too.
 
 import { addressOf, addressWith, currentAddress, go } from './address.js';
 import { Api } from './api.js';
@@ -12,7 +13,7 @@ import { followWindows } from './feed.js';
 import { time } from './format.js';
 import { showHealth } from './health.js';
 import { setDoubt } from './liveness.js';
-import { notePublished, pollStatus } from './status.js';
+import { checkStatus, lastHeard, notePublished, pollStatus } from './status.js';
 import * as cluster from './view-cluster.js';
 import * as hubs from './view-hubs.js';
 import * as overview from './view-overview.js';
@@ -27,6 +28,7 @@ const PROBLEM_TITLES = {
   401: 'Sign in to go on', 403: 'Not allowed', 404: 'Nothing here yet', 410: 'This window is no longer kept',
 };
 const REFRESH_MS = 1000;
+const REREAD_MS = 4000;
 
 /** A node says at least every 5 s that there is no later window, and a view then has a few seconds to catch up. */
 const MAX_AGE_MS = 10_000;
@@ -39,6 +41,8 @@ let update = null;
 let shownAddress = null;
 let shownWindow = -1;
 let latestWindow = -1;
+let isFeedBroken = false;
+let triedAt = Date.now();
 
 /** When the view was read, when the node last said which window is the latest, and when the view was last up to date. */
 let readAt = Date.now();
@@ -56,6 +60,7 @@ function show() {
 async function load(step) {
   const { signal } = rendering;
   const startedAt = Date.now();
+  triedAt = startedAt;
   isBusy = true;
   const outcome = await step(signal).then((content) => ({ content }), (error) => ({ error }));
   if (signal.aborted) {
@@ -112,10 +117,17 @@ async function render(signal) {
 }
 
 async function advance(signal) {
-  const summary = await new Api(signal).get('v1/windows/latest');
+  const summary = await new Api(signal).get('v1/windows/latest').catch((error) => {
+    if (error.status !== 404) {
+      throw error;
+    }
+    return null;
+  });
   await update(summary);
   signal.throwIfAborted();
-  noteShown(summary);
+  if (summary !== null) {
+    noteShown(summary);
+  }
 }
 
 function noteShown(summary) {
@@ -160,16 +172,19 @@ function isFollowing() {
 }
 
 function isBehind() {
-  return !currentView()?.readsWindow || (currentAddress().params.window === undefined && latestWindow > shownWindow);
+  const view = currentView();
+  const mayHaveChanged = latestWindow > shownWindow || (view?.changesBetweenWindows && Date.now() - triedAt >= REREAD_MS);
+  return !view?.readsWindow || (currentAddress().params.window === undefined && mayHaveChanged);
 }
 
 /** Returns why the page may not show the present, or null. */
 function doubt() {
-  if (isFollowing() && isInUse()) {
+  const isCutOff = isFeedBroken || lastHeard().problem !== null;
+  if (!isCutOff && isFollowing() && isInUse()) {
     return { tone: 'warning', text: `Paused while you select or type. Read at ${clockTime(readAt)}` };
   }
   const knownAt = isFollowing() ? currentAt : heardAt;
-  return Date.now() - knownAt > MAX_AGE_MS
+  return isCutOff || Date.now() - knownAt > MAX_AGE_MS
     ? { tone: 'bad', text: `Not live since ${clockTime(knownAt)}` }
     : null;
 }
@@ -210,9 +225,15 @@ addEventListener('hashchange', navigate);
 setInterval(refresh, REFRESH_MS);
 navigate();
 pollStatus(showState);
-followWindows((window) => {
-  heardAt = Date.now();
-  latestWindow = window;
-  notePublished(window);
-  showState();
+followWindows({
+  onNews(window) {
+    [heardAt, latestWindow, isFeedBroken] = [Date.now(), window, false];
+    notePublished(window);
+    showState();
+  },
+  onBreak() {
+    isFeedBroken = true;
+    showState();
+    checkStatus().then(showState);
+  },
 });

@@ -29,7 +29,7 @@ async function whole(ring, members, merges) {
   }
 }
 
-/** In a giant, a path can take seconds to find and then be too long to send. The first such path ends the tracing. */
+/** In a giant, a path can take seconds to find and then be too long to send. The first that is slow or too long to draw ends the tracing. */
 async function excerpt(ring, merges) {
   const recent = merges.slice(0, MAX_EXCERPT_PATHS);
   const arrivals = recent.map((merge) => merge.label);
@@ -38,12 +38,12 @@ async function excerpt(ring, merges) {
   while (arrivals.length > 0 && tree.nodes.length < MAX_EXCERPT_ACCOUNTS) {
     const paths = await Promise.all(arrivals.splice(0, PATHS_AT_ONCE).map((arrival) => ring.pathTo(arrival).catch(ifSlow)));
     links.push(...paths.flatMap((path) => path ?? []));
-    if (paths.includes(null)) {
-      return withShortcuts(ring.account, new Tree(ring.account, links).links().slice(0, MAX_EXCERPT_ACCOUNTS), recent);
-    }
     tree = new Tree(ring.account, links);
+    if (paths.includes(null) || tree.nodes.length > MAX_DRAWN_ACCOUNTS) {
+      return withShortcuts(ring.account, tree.links().slice(0, MAX_EXCERPT_ACCOUNTS), recent);
+    }
   }
-  return tree.links().slice(0, MAX_DRAWN_ACCOUNTS - 1);
+  return tree.links();
 }
 
 function ifSlow(error) {

@@ -1,7 +1,5 @@
 // The reads of one account's ring in one window.
 
-import { Problem } from './api.js';
-
 export class Ring {
   #api;
 
@@ -30,11 +28,7 @@ export class Ring {
   }
 
   #read(what, params) {
-    // A browser rewrites "." and ".." in a path, however they are escaped, and a path cannot hold a NUL.
-    const member = [this.account, this.label].find((id) => !/^\.\.?$|\0/.test(id));
-    if (member === undefined) {
-      throw new Problem(400, 'This id cannot be part of a URL. Search for any other member of its ring.');
-    }
-    return this.#api.get(`v1/components/${encodeURIComponent(member)}/${what}`, { ...params, window: this.window });
+    // The id is not in the path, where a browser rewrites "." and ".." however they are escaped.
+    return this.#api.get(`v1/components/${what}`, { account: this.account, ...params, window: this.window });
   }
 }

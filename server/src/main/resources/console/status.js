@@ -1,6 +1,6 @@
 // The cluster's status as the page last read it, and what follows from that.
 
-import { Api, pause } from './api.js';
+import { Api, pause, Problem } from './api.js';
 
 const POLL_MS = 5000;
 
@@ -10,6 +10,7 @@ const TOLERATED_DELAY_MS = 5000;
 let status = null;
 let readAt = 0;
 let problem = null;
+let clusterId = null;
 
 /** A node that has lost the coordinator names no window, so the page keeps the latest that it has heard of. */
 let latestWindow = null;
@@ -19,11 +20,21 @@ let waitingSince = null;
 
 export async function readStatus(api) {
   const answer = await api.get('v1/status');
+  requireSameCluster(answer.cluster_id);
   [status, readAt, problem] = [answer, Date.now(), null];
   notePublished(status.published);
   const isWaiting = status.clock === 'manual' && status.first_open_window > (latestWindow ?? -1) + 1;
   waitingSince = isWaiting ? (waitingSince ?? readAt) : null;
   return answer;
+}
+
+/** Nothing that the page has read holds for another cluster that has taken the address. A node that is starting names none. */
+function requireSameCluster(id) {
+  clusterId ??= id;
+  if (id !== null && id !== clusterId) {
+    location.reload();
+    throw new Problem(0, 'Another cluster now serves this address.');
+  }
 }
 
 /** Resolves to the last status, for what seldom changes: the settings and the user. */
@@ -63,15 +74,20 @@ export function delay() {
   return overdue > TOLERATED_DELAY_MS && !isStale() ? overdue : null;
 }
 
+/** Reads the status, or notes why it cannot be read. */
+export async function checkStatus() {
+  // A node that is paused or cut off refuses nothing, and would otherwise keep its last status for ever.
+  await readStatus(new Api().within(POLL_MS)).catch((error) => {
+    problem = error;
+  });
+}
+
 export async function pollStatus(onNews) {
   while (true) {
     if (document.hidden) {
       await new Promise((resolve) => document.addEventListener('visibilitychange', resolve, { once: true }));
     }
-    // A node that is paused or cut off refuses nothing, and would otherwise keep its last status for ever.
-    await readStatus(new Api().within(POLL_MS)).catch((error) => {
-      problem = error;
-    });
+    await checkStatus();
     onNews();
     await pause(POLL_MS);
   }

@@ -1,5 +1,6 @@
 // Finds the account that a user means by a typed or pasted id.
 
+import { addressWith } from './address.js';
 import { Problem } from './api.js';
 
 const PADDING = /^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu;
@@ -13,17 +14,30 @@ export function unpadded(id) {
 }
 
 /**
- * Resolves to an `account` with its `label` and `size` in a window, or in the latest. Padding, and the apostrophe that an
- * export puts first, belong to the id only if some link has named it so.
+ * Resolves to an `account` with its `label` and `size` in the latest window. Padding, and the apostrophe that an export
+ * puts first, belong to the id only if some link has named it so.
  */
-export async function accountMeantBy(api, text, window) {
+export async function accountMeantBy(api, text) {
   const asPasted = [text, unpadded(text)];
   const readings = [...asPasted, ...asPasted.map((id) => id.replace(/^'/, ''))].filter(isValid);
   if (readings.length === 0) {
     throw new Problem(400, `That is too long. ${ID_RULE}`);
   }
-  const results = await api.lookUp(readings, window);
+  const results = await api.lookUp(readings);
   return results.find(({ label }) => label !== null) ?? results.at(-1);
+}
+
+/**
+ * Resolves to the account that a parameter of the address names, with its `label` and `size` in a window, and whether it
+ * `isSeen` by now. The window has no say in which account that is. The address gets the exact id, so later links have none either.
+ */
+export async function accountInAddress(api, params, name, window) {
+  const { account, label } = await accountMeantBy(api, params[name]);
+  const [found] = await api.lookUp([account], window);
+  if (label !== null && account !== params[name]) {
+    history.replaceState(null, '', addressWith({ [name]: account }));
+  }
+  return { ...found, isSeen: label !== null };
 }
 
 function isValid(id) {

@@ -5,7 +5,7 @@ import { exportButton } from './csv.js';
 import { count, plural, time } from './format.js';
 import { drawGraph } from './graph-drawing.js';
 import { LINK_HEADER, aboutTimes, linkColumns, linkRow } from './links.js';
-import { accountMeantBy } from './typed-id.js';
+import { accountInAddress } from './typed-id.js';
 import { accountLink, card, figures, form, heading, id, idInput, message, table } from './widgets.js';
 
 export const title = 'Path';
@@ -21,13 +21,13 @@ export async function render({ api, params: { from, to }, summary: { window } })
   return [
     heading('Why are they linked?', ask),
     from && to
-      ? await answer(api, [from, to], window)
+      ? await answer(api, { from, to }, window)
       : message('Name two accounts', 'You will see the links that lead from one to the other.'),
   ];
 }
 
 async function answer(api, typed, window) {
-  const ends = await Promise.all(typed.map((text) => accountMeantBy(api, text, window)));
+  const ends = await Promise.all(['from', 'to'].map((end) => accountInAddress(api, typed, end, window)));
   const [from, to] = ends.map(({ account }) => account);
   if (ends.some(({ label }) => label === null)) {
     return message(`Account not found in window ${window}`, ends.map(whereabouts));

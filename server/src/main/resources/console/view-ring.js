@@ -7,7 +7,7 @@ import { historyCard } from './ring-history.js';
 import { membersCard } from './ring-members.js';
 import { linksToDraw, MAX_DRAWN_ACCOUNTS } from './ring-tree.js';
 import { Ring } from './ring.js';
-import { accountMeantBy } from './typed-id.js';
+import { accountInAddress } from './typed-id.js';
 import {
   accountLink, button, card, columns, figures, form, heading, id, idInput, later, link, message,
 } from './widgets.js';
@@ -15,17 +15,17 @@ import {
 export const title = 'Ring';
 export const readsWindow = true;
 
-export async function render({ api, params: { account: typed, window: named }, summary }) {
-  if (!typed) {
+export async function render({ api, params, summary }) {
+  if (!params.account) {
     return [
-      heading(title, form('Show its ring', (params) => go(addressOf('ring', params)), idInput('account', 'Account'))),
+      heading(title, form('Show its ring', (typed) => go(addressOf('ring', typed)), idInput('account', 'Account'))),
       message('Name an account', 'You will see every account that it is linked to, directly or through others.'),
     ];
   }
-  const found = await accountMeantBy(api, typed, summary.window);
+  const found = await accountInAddress(api, params, 'account', summary.window);
   const { account } = found;
   if (found.label === null) {
-    return unseen(account, summary.window, named !== undefined && (await accountMeantBy(api, typed)).label !== null);
+    return unseen(account, summary.window, found.isSeen);
   }
   const ring = new Ring(api, found, summary.window);
   const [page, history] = await Promise.all([ring.members(MAX_DRAWN_ACCOUNTS), ring.history(MAX_DRAWN_ACCOUNTS)]);

@@ -17,6 +17,7 @@ export const title = 'Watchlists';
 export const readsWindow = true;
 export const worksWithoutWindow = true;
 export const live = true;
+export const changesBetweenWindows = true;
 
 const SHOWN_ACCOUNTS = 1000;
 const NAME_RULE = 'A list’s name has up to 64 letters from A to Z, digits, - and _.';
@@ -25,8 +26,22 @@ export function render(context) {
   return context.params.name ? renderOne(context) : renderAll(context);
 }
 
-async function renderAll({ api, params }) {
-  const { watchlists } = await api.get('v1/watchlists');
+/** Resolves to a reply's `content`, and to `isCurrent`, which reads it again and renders the view afresh if it has changed. */
+async function readChanging(api, path) {
+  const content = await api.get(path);
+  async function isCurrent() {
+    const isSame = JSON.stringify(await api.get(path)) === JSON.stringify(content);
+    if (!isSame) {
+      reloadIfIn('watchlists');
+    }
+    return isSame;
+  }
+  return { content, isCurrent };
+}
+
+async function renderAll({ api, params, updateInPlace }) {
+  const { content: { watchlists }, isCurrent } = await readChanging(api, 'v1/watchlists');
+  updateInPlace(isCurrent);
   const nameInput = html('input', {
     name: 'name', placeholder: 'List, old or new', 'aria-label': 'List', list: 'list-names',
     required: true, autocomplete: 'off', pattern: '[A-Za-z0-9_\\-]{1,64}', title: NAME_RULE,
@@ -55,7 +70,8 @@ async function renderAll({ api, params }) {
 async function renderOne(context) {
   const { api, params: { name }, summary, updateInPlace } = context;
   const path = pathOf(name);
-  const [{ owner }, { user, window_ms: windowMs }] = await Promise.all([api.get(path), knownStatus(api)]);
+  const [list, { user, window_ms: windowMs }] = await Promise.all([readChanging(api, path), knownStatus(api)]);
+  const { owner, accounts } = list.content;
   const isOwn = user.is_admin || user.name === owner;
   const [hint, actions, body] = [html('span'), html('span'), html('div')];
 
@@ -80,7 +96,7 @@ async function renderOne(context) {
 
   async function showAccounts(shown) {
     const window = shown?.window;
-    const results = await api.lookUp((await api.get(path)).accounts, window);
+    const results = await api.lookUp(accounts, window);
     const cut = results.length > SHOWN_ACCOUNTS ? `. The first ${count(SHOWN_ACCOUNTS)}: the export has all.` : '';
     hint.replaceChildren((shown ? `In window ${window}` : 'Before the first window') + cut);
     actions.replaceChildren(exportButton(shown ? `${name}-window-${window}` : name, ['account', 'label', 'size'], () =>
@@ -94,8 +110,16 @@ async function renderOne(context) {
   }
 
   await showAccounts(summary);
+  const changes = changesCard(context, path, windowMs);
+  let shownWindow = summary?.window;
   // Rendering it all again would read the list's past again.
-  updateInPlace(showAccounts);
+  updateInPlace(async (latest) => {
+    if (await list.isCurrent() && latest !== null && latest.window !== shownWindow) {
+      await showAccounts(latest);
+      changes.showUpTo(latest.window);
+      shownWindow = latest.window;
+    }
+  });
   const adding = isOwn || owner === null
     ? form('Watch', add, idInput('account', 'Account'), rule(ID_RULE))
     : note(`Only ${owner} or an administrator can change this list.`);
@@ -103,7 +127,7 @@ async function renderOne(context) {
     heading(['Watchlist ', id(name)], isOwn && button('Delete this list', deleteList)),
     columns('even',
       card({ name: 'watched', title: 'Accounts', hint, actions }, adding, body),
-      changesCard(context, path, windowMs)),
+      changes.card),
   ];
 }
 

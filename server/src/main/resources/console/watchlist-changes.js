@@ -18,6 +18,7 @@ const layoutFor = (windowMs) => [
   { title: 'Growth', numeric: true, cell: (change) => badge('growth', `+${count(change.size - change.previous_size)}`) },
 ];
 
+/** Returns the `card`, and `showUpTo`, which moves it on to a later window together with the rest of the page. */
 export function changesCard({ api, signal, params, summary }, path, windowMs) {
   const window = summary?.window ?? -1;
   const isLive = params.window === undefined;
@@ -31,6 +32,11 @@ export function changesCard({ api, signal, params, summary }, path, windowMs) {
   let changes = [];
   let pastFault = null;
   let liveFault = null;
+
+  // The stream runs ahead of a page that is paused, so its events wait here, oldest first.
+  const ahead = [];
+  let heard = window;
+  let pageWindow = window;
 
   async function readPast() {
     for await (const span of spansBack(api, path, window, { length: FIRST_SPAN, maxChanges: SHOWN_CHANGES })) {
@@ -46,12 +52,23 @@ export function changesCard({ api, signal, params, summary }, path, windowMs) {
 
   function onEvent(event) {
     liveFault = null;
-    last = Number(event.id ?? last);
-    if (firstKeptBy(event) !== null) {
-      first = firstKeptBy(event);
+    heard = Number(event.id ?? heard);
+    if (event.data !== undefined) {
+      ahead.push({ upTo: heard, firstKept: firstKeptBy(event), found: changesIn(event).slice(0, SHOWN_CHANGES) });
+    }
+    showUpTo(pageWindow);
+  }
+
+  function showUpTo(shown) {
+    pageWindow = shown;
+    last = Math.min(heard, shown);
+    const due = ahead.splice(0, ahead.findLastIndex(({ upTo }) => upTo <= shown) + 1);
+    const gap = due.findLast(({ firstKept }) => firstKept !== null);
+    if (gap) {
+      first = gap.firstKept;
       isCut = true;
     }
-    show({ newer: changesIn(event) });
+    show({ newer: due.toReversed().flatMap(({ found }) => found) });
   }
 
   function onBreak(error) {
@@ -69,6 +86,9 @@ export function changesCard({ api, signal, params, summary }, path, windowMs) {
   }
 
   function scope() {
+    if (last < pageWindow) {
+      return `Reading the changes up to window ${pageWindow}…`;
+    }
     if (first === 0 || (changes.length === SHOWN_CHANGES && changes.at(-1).window >= first)) {
       const extent = changes.length === SHOWN_CHANGES ? `The newest ${SHOWN_CHANGES}` : 'While each account was on the list';
       return isLive ? extent : `${extent}, up to window ${window}`;
@@ -92,7 +112,7 @@ export function changesCard({ api, signal, params, summary }, path, windowMs) {
     show();
   });
   if (isLive) {
-    follow({ open: (stream) => stream.open(`${path}/events?window=${last + 1}`), onEvent, onBreak, signal });
+    follow({ open: (stream) => stream.open(`${path}/events?window=${heard + 1}`), onEvent, onBreak, signal });
   }
-  return card({ name: 'changes', title: 'Changes', hint }, body);
+  return { card: card({ name: 'changes', title: 'Changes', hint }, body), showUpTo };
 }

@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.read.InputReader;
 import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.links.LinkCounter;
 import dev.windlass.server.text.Numbers;
@@ -36,7 +37,7 @@ final class Hubs {
         long window = backend.windowInPath(call);
         long links = backend.engine().summary(window, Duration.ZERO).records();
         if (window < backend.engine().kept().firstInput()) {
-            throw EngineException.noLongerKept(window);
+            throw new Problem(410, "The raw links of window " + window + " have expired, and are no longer kept");
         }
         reply.json(new Busiest(
                 window,

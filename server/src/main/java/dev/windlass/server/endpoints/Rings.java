@@ -1,9 +1,9 @@
 package dev.windlass.server.endpoints;
 
 import dev.windlass.components.link.AccountId;
-import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.RingReader;
+import dev.windlass.engine.EngineException;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
@@ -11,20 +11,22 @@ import dev.windlass.server.text.Numbers;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** The reads with which an analyst investigates a component. */
 record Rings(Backend backend) {
     private static final int DEFAULT_MEMBERS = 1_000;
     private static final int DEFAULT_LIMIT = 100;
 
+    /** A page is read and sent this many members at a time, so that the largest fits the smallest node. */
+    private static final int SLICE_MEMBERS = 10_000;
+
     private static final int BYTES_PER_LINK = 500;
 
-    record Members(
-            long window,
-            AccountId label,
-            long size,
-            AccountIds members,
-            @Nullable String next) {}
+    private interface Slices {
+        /** Reads one slice, of no more than {@code count} members. */
+        RingReader.Members read(int count, @Nullable String position);
+    }
 
     record Top(long window, List<RingReader.Ring> components) {}
 
@@ -40,19 +42,60 @@ record Rings(Backend backend) {
             boolean earliest) {}
 
     void members(Call call, Reply reply) {
-        AccountId account = call.argument(AccountId::parse);
+        members(call.argument(AccountId::parse), call, reply);
+    }
+
+    /** Not every id can be part of a path. */
+    void membersByQuery(Call call, Reply reply) {
+        members(call.requiredParameter("account", AccountId::parse), call, reply);
+    }
+
+    private void members(AccountId account, Call call, Reply reply) {
         int limit = limit(call, DEFAULT_MEMBERS, RingReader.MAX_MEMBERS);
         Optional<Cursor> cursor = call.parameter("cursor", Cursor::parse);
         long window = cursor.map(page -> page.requireWindow(backend.windowInQuery(call)))
                 .orElseGet(() -> backend.windowFor(call));
-        // The answers that bring the members are counted besides, as they arrive.
-        call.room().take((long) limit * AccountId.MAX_BYTES);
         RingReader reader = backend.ringReader(window);
-        RingReader.Members page = Problem.onBadInput(() -> reader.members(
-                        account, limit, cursor.map(Cursor::position).orElse(null)))
-                .orElseThrow(() -> Accounts.unseen(account, window));
-        String next = page.next() == null ? null : new Cursor(window, page.next()).format();
-        reply.json(new Members(window, page.label(), page.size(), page.members(), next));
+        Slices slices = (count, position) -> {
+            // The answers that bring the members are counted besides, as they arrive.
+            call.room().holdOnly((long) Math.min(count, SLICE_MEMBERS) * AccountId.MAX_BYTES);
+            return Problem.onBadInput(() -> reader.members(account, Math.min(count, SLICE_MEMBERS), position))
+                    .orElseThrow(() -> Accounts.unseen(account, window));
+        };
+        RingReader.Members first =
+                slices.read(limit, cursor.map(Cursor::position).orElse(null));
+        reply.writeJson(json -> {
+            json.writeStartObject()
+                    .writeNumberProperty("window", window)
+                    .writePOJOProperty("label", first.label())
+                    .writeNumberProperty("size", first.size())
+                    .writeArrayPropertyStart("members");
+            String next = writeMembers(json, first, limit, slices);
+            json.writeEndArray()
+                    .writeStringProperty("next", next == null ? null : new Cursor(window, next).format())
+                    .writeEndObject();
+        });
+    }
+
+    /** Writes up to {@code limit} members, and returns the position of the next. */
+    private static @Nullable String writeMembers(
+            JsonGenerator json, RingReader.Members first, int limit, Slices slices) {
+        RingReader.Members slice = first;
+        for (int left = limit; ; ) {
+            for (int i = 0; i < slice.members().size(); i++) {
+                json.writePOJO(slice.members().get(i));
+            }
+            left -= slice.members().size();
+            if (left == 0 || slice.next() == null) {
+                return slice.next();
+            }
+            try {
+                slice = slices.read(left, slice.next());
+            } catch (EngineException | Problem _) {
+                // The reply has begun, so the page ends here. The call for the next one is told what is wrong.
+                return slice.next();
+            }
+        }
     }
 
     void top(Call call, Reply reply) {
@@ -77,7 +120,14 @@ record Rings(Backend backend) {
     }
 
     void history(Call call, Reply reply) {
-        AccountId account = call.argument(AccountId::parse);
+        history(call.argument(AccountId::parse), call, reply);
+    }
+
+    void historyByQuery(Call call, Reply reply) {
+        history(call.requiredParameter("account", AccountId::parse), call, reply);
+    }
+
+    private void history(AccountId account, Call call, Reply reply) {
         int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_MERGES);
         long window = backend.windowFor(call);
         call.room().expect((long) limit * (BYTES_PER_LINK + Accounts.BYTES_PER_RESULT));

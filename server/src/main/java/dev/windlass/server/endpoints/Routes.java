@@ -117,6 +117,10 @@ public final class Routes {
                         .taking("window", "at", "limit", "cursor"),
                 get("/v1/components/{account}/history", READ, reads, rings::history)
                         .taking("window", "at", "limit"),
+                get("/v1/components/members", READ, reads, rings::membersByQuery)
+                        .taking("account", "window", "at", "limit", "cursor"),
+                get("/v1/components/history", READ, reads, rings::historyByQuery)
+                        .taking("account", "window", "at", "limit"),
                 get("/v1/path", READ, reads, rings::path).taking("window", "at", "from", "to"),
                 get("/v1/windows/{window}/busiest", READ, counts, hubs::busiest).taking("window", "at", "limit"),
                 get("/v1/deny-list", READ, lists, denying::list),
