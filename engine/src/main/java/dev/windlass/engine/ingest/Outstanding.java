@@ -57,6 +57,7 @@ public final class Outstanding {
         private long readAt = NOT_READ;
         private long firstWindow = ANY_WINDOW;
         private long listedUntil = Long.MAX_VALUE;
+        private boolean isLate;
         private boolean isReported;
     }
 
@@ -91,7 +92,11 @@ public final class Outstanding {
     Verdict during(Call call, Submission batch, long[] windows, Supplier<Verdict> submit) {
         begin(call);
         call.readAt = now();
-        call.firstWindow = firstFrom(node.view().progress().firstOpen(), windows);
+        long firstOpen = node.view().progress().firstOpen();
+        call.firstWindow = firstFrom(firstOpen, windows);
+        call.isLate = call.firstWindow == NONE && windows.length > 0;
+        // The bound may have closed the windows of a batch that is stuck, but not those of the queue behind it.
+        call.firstWindow = call.isLate ? firstOpen : call.firstWindow;
         tellIfReported(call);
         boolean unavailable = false;
         try {
@@ -204,7 +209,7 @@ public final class Outstanding {
             if (tookMillis < TIMEOUT_MILLIS) {
                 noteAgeOf(batch, call);
             }
-        } else if (unavailable && call.firstWindow != NONE) {
+        } else if (unavailable && call.firstWindow != NONE && !call.isLate) {
             diverted.put(call.firstWindow, now() + RETRY_MILLIS);
             // Its sender may stay with this node. One that has lost contact is absent, and may be reading stale
             // requests.

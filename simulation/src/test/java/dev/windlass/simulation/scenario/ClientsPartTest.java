@@ -7,6 +7,7 @@ import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,6 +124,25 @@ class ClientsPartTest {
                 submit(writer, end - 1);
                 s.world.sleep(50);
                 submit(writer, end - 1);
+            }
+        });
+    }
+
+    /** The node reports all along, so no time counts as an outage. The bound closes the first 15 s of windows. */
+    @Test
+    void aQueueWhoseHeadIsStuckPastTheBoundKeepsItsLaterWindows() {
+        s.nodes = 1;
+        run(() -> {
+            Machine machine = s.cluster.process(0).machine();
+            machine.setComputeDelayMillis(100_000);
+            s.world.after(50_000, () -> machine.setComputeDelayMillis(0));
+            Writer writer = s.clients.newSlowestWriter();
+            long start = now();
+            writer.submitAt(start);
+            assertThat(now() - start).isGreaterThan(95_000);
+
+            for (long time = now() - 83_000; time < start + 100_000; time += 1_000) {
+                submit(writer, time);
             }
         });
     }
