@@ -84,6 +84,9 @@ final class Courier {
     }
 
     private void deliver(int target, Frame frame) {
-        node.fibers().retry(() -> node.rpc().call(target, frame, Router.RESEND_MILLIS / 2, () -> true), _ -> {});
+        node.fibers()
+                .retry(
+                        () -> node.rpc().transfer(target, frame, Router.RESEND_MILLIS / 2, () -> true, _ -> {}),
+                        _ -> {});
     }
 }

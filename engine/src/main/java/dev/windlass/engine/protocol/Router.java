@@ -50,7 +50,9 @@ public final class Router {
             int owner = plan.owners()[partition];
             long since = plan.ownedSince()[partition];
             BooleanSupplier wanted = () -> view.plan().ownedSince()[partition] == since && !isCutFrom(owner);
-            return isCutFrom(owner) ? Optional.empty() : Optional.of(rpc.call(owner, request, RESEND_MILLIS, wanted));
+            return isCutFrom(owner)
+                    ? Optional.empty()
+                    : Optional.of(rpc.transfer(owner, request, RESEND_MILLIS, wanted, _ -> {}));
         });
         return answer.orElseThrow(() -> EngineException.unavailable("This node cannot reach node "
                 + view.plan().owners()[partition] + ", which owns partition " + partition + ": ask another node"));

@@ -80,7 +80,7 @@ final class Scatter {
         long askedAt = node.fibers().now();
         try {
             Ask.Answers answered = node.rpc()
-                    .call(
+                    .transfer(
                             holder,
                             whole.of(share),
                             Math.min(Router.RESEND_MILLIS, millisLeft()),

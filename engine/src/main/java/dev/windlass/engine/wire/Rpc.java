@@ -6,6 +6,7 @@ import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.schema.Encoding;
 import java.lang.reflect.ParameterizedType;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ public final class Rpc {
     private final int largeMessageBytes;
     private final Map<Class<?>, Route> routes = new ConcurrentHashMap<>();
     private final Map<Long, OpenCall> openCalls = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> pongTimes = new HashMap<>();
     private final Reachability reachability;
     private IntConsumer pulseWatcher = _ -> {};
     private IntConsumer crashWatcher = _ -> {};
@@ -53,7 +55,9 @@ public final class Rpc {
         Envelope.expect(Envelope.Refusal.class);
         // Answered on the network's thread, so that no work on the fibers makes this process look dead.
         serveNoticesAside(Reachability.Ping.class, (sender, _) -> tell(sender, new Reachability.Pong()));
+        serveAside(Transit.Chaser.class, _ -> CompletableFuture.completedFuture(new Request.Done()));
         serveNotices(Reachability.Pong.class, (sender, _) -> {
+            pongTimes.put(sender, fibers.now());
             reachability.heardFrom(sender);
             pulseWatcher.accept(sender);
         });
@@ -182,11 +186,33 @@ public final class Rpc {
     }
 
     /**
-     * Like {@link #call(int, Record, long, BooleanSupplier)}, for a large answer. {@code onArrival} sees it before it waits for the
-     * caller's turn, on any thread, and may drop it by throwing an {@link EngineException}.
+     * Like {@link #call}, for a request or an answer of any size. In the bulk lane their time {@linkplain Transit on the line} does
+     * not count, as long as the node answers pings. {@code onArrival} sees the answer before it waits for the caller's turn, on
+     * any thread, and may drop it by throwing an {@link EngineException}.
      */
+    public <R extends Record, Q extends Record & Request<R>> R transfer(
+            int node, Q request, long timeoutMillis, BooleanSupplier stillWanted, Consumer<R> onArrival) {
+        if (node == self || request.lane() != Network.Lane.BULK) {
+            return call(node, request, timeoutMillis, stillWanted, onArrival);
+        }
+        Map<CompletableFuture<Record>, Long> chases = new HashMap<>();
+        Transit transit =
+                new Transit(fibers, timeoutMillis, () -> pongTimes.getOrDefault(node, Long.MIN_VALUE), back -> {
+                    long call = chases.computeIfAbsent(back, _ -> nextCall++);
+                    openCalls.put(call, new OpenCall(node, _ -> {}, back));
+                    Envelope chaser = new Envelope(Envelope.Kind.REQUEST, call, new Transit.Chaser());
+                    send(node, Network.Lane.BULK, chaser, /* mayWait= */ false);
+                });
+        try {
+            return call(
+                    node, request, Fibers.FOREVER, () -> stillWanted.getAsBoolean() && !transit.isOverdue(), onArrival);
+        } finally {
+            chases.values().forEach(openCalls::remove);
+        }
+    }
+
     @SuppressWarnings("unchecked") // The answer was decoded as, or produced by a handler of, the request's R.
-    public <R extends Record, Q extends Record & Request<R>> R call(
+    private <R extends Record, Q extends Record & Request<R>> R call(
             int node, Q request, long timeoutMillis, BooleanSupplier stillWanted, Consumer<R> onArrival) {
         long call = nextCall++;
         long start = fibers.now();

@@ -19,17 +19,24 @@ import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class RpcTest {
+    private static final long TIMEOUT_MILLIS = 3_000;
+
+    /** A waiting call sends no more than one chaser for each ping's time. */
+    private static final int FRAMES_IN_OVER_A_TIME_OUT = (int) (TIMEOUT_MILLIS / Rpc.PING_MILLIS) + 3;
+
     private final End[] ends = {new End(0), new End(1)};
     private final CompletableFuture<Void> asked = new CompletableFuture<>();
 
@@ -72,6 +79,41 @@ class RpcTest {
         assertThatThrownBy(() -> ends[0].fibers.join(answer))
                 .isInstanceOf(EngineException.class)
                 .hasMessageContaining("Node 1");
+    }
+
+    @Test
+    void aTransferOutlastsItsTimeOutWhileItsRequestOrItsAnswerIsOnTheLine() {
+        ends[0].holdBulk();
+        ends[1].holdBulk();
+
+        CompletableFuture<Ask.Answers> answer = transfer();
+        ends[0].releaseBulkAfter(FRAMES_IN_OVER_A_TIME_OUT, answer);
+        ends[1].releaseBulkAfter(2 * FRAMES_IN_OVER_A_TIME_OUT, answer);
+
+        assertThat(answer.join().found()).isEmpty();
+    }
+
+    @Test
+    void aTransferEndsIfItsRequestIsLostThoughTheNodeAnswersPings() {
+        ends[0].holdBulk();
+        CompletableFuture<Ask.Answers> answer = transfer();
+        ends[0].awaitHeld(2, answer);
+
+        ends[0].held = null;
+
+        assertThatThrownBy(() -> ends[0].fibers.join(answer)).hasMessageContaining("did not answer");
+    }
+
+    @Test
+    void aTransferEndsIfTheNodeIsSilent() {
+        ends[1].receiver = (_, _) -> {};
+
+        assertThatThrownBy(() -> ends[0].fibers.join(transfer())).hasMessageContaining("did not answer");
+    }
+
+    private CompletableFuture<Ask.Answers> transfer() {
+        Ask ask = new Ask(0, 0, "echo", List.of(), false, 0);
+        return ends[0].fibers.begin(() -> ends[0].rpc.transfer(1, ask, TIMEOUT_MILLIS, () -> true, _ -> {}));
     }
 
     @Test
@@ -166,6 +208,7 @@ class RpcTest {
         final Rpc rpc;
         Receiver receiver = (_, _) -> {};
         IntConsumer crashWatcher = _ -> {};
+        volatile @Nullable List<byte[]> held;
 
         End(int id) {
             this.id = id;
@@ -181,7 +224,28 @@ class RpcTest {
         @Override
         public void send(int node, Lane lane, byte[] frame) {
             sent.add(frame);
-            ends[node].receiver.receive(id, frame);
+            List<byte[]> line = held;
+            if (lane == Lane.BULK && line != null) {
+                line.add(frame);
+            } else {
+                ends[node].receiver.receive(id, frame);
+            }
+        }
+
+        void holdBulk() {
+            held = new CopyOnWriteArrayList<>();
+        }
+
+        void awaitHeld(int frames, CompletableFuture<?> call) {
+            while (Objects.requireNonNull(held).size() < frames && !call.isDone()) {
+                fibers.enter(() -> fibers.awaitDone(new CompletableFuture<>(), 10));
+            }
+        }
+
+        void releaseBulkAfter(int frames, CompletableFuture<?> call) {
+            awaitHeld(frames, call);
+            Objects.requireNonNull(held).forEach(frame -> ends[1 - id].receiver.receive(id, frame));
+            held = null;
         }
 
         @Override
