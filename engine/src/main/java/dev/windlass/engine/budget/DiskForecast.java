@@ -26,6 +26,20 @@ public final class DiskForecast {
 
     /** {@code allUp} is false while a node is missing, whose copies the reserve is then being used for. */
     public static Forecast of(Layout layout, Map<Integer, Usage> live, boolean allUp, long pendingBytes) {
+        return of(layout, live, allUp, pendingBytes, /* withoutRoomiest= */ false);
+    }
+
+    /**
+     * Returns how full the cluster is, given that every copy must still find a node once the roomiest is lost. Writes go on beyond
+     * that, as they do in a cluster of three nodes, since otherwise three new nodes would not help a full one.
+     */
+    public static Room afterAnyLoss(Layout layout, Map<Integer, Usage> live, boolean allUp, long pendingBytes) {
+        return of(layout, live, allUp, pendingBytes, /* withoutRoomiest= */ true)
+                .room();
+    }
+
+    private static Forecast of(
+            Layout layout, Map<Integer, Usage> live, boolean allUp, long pendingBytes, boolean withoutRoomiest) {
         int copies = Math.min(COPIES, live.size());
         List<NodeDisk> disks = roomiestFirst(layout, live, copies);
         long roomBytes = disks.stream().mapToLong(NodeDisk::roomBytes).sum();
@@ -35,15 +49,23 @@ public final class DiskForecast {
                         .max()
                         .orElseThrow()
                 : 0;
-        long bytesPerCopy = (roomBytes - lossBytes) / copies;
-        for (int roomiest = 1; roomiest < copies; roomiest++) {
-            roomBytes -= disks.get(roomiest - 1).roomBytes();
-            bytesPerCopy = Math.min(bytesPerCopy, roomBytes / (copies - roomiest));
-        }
+        List<NodeDisk> takers = withoutRoomiest && lossBytes > 0 ? disks.subList(1, disks.size()) : disks;
+        long bytesPerCopy = Math.min((roomBytes - lossBytes) / copies, placeableBytes(takers, copies));
         long neededBytes = disks.stream().mapToLong(NodeDisk::neededBytes).sum();
         Room room = new Room(
                 Resource.DISK, disks.getLast().node(), neededBytes, Math.max(0, neededBytes + copies * bytesPerCopy));
         return Forecast.of(room, pendingBytes, copies * DISK_BYTES_PER_INPUT_BYTE);
+    }
+
+    /** Returns how much can be stored with each copy on a disk of its own. */
+    private static long placeableBytes(List<NodeDisk> roomiestFirst, int copies) {
+        long roomBytes = roomiestFirst.stream().mapToLong(NodeDisk::roomBytes).sum();
+        long bytes = Long.MAX_VALUE;
+        for (int roomiest = 0; roomiest < copies; roomiest++) {
+            bytes = Math.min(bytes, roomBytes / (copies - roomiest));
+            roomBytes -= roomiestFirst.get(roomiest).roomBytes();
+        }
+        return bytes;
     }
 
     private static List<NodeDisk> roomiestFirst(Layout layout, Map<Integer, Usage> live, int copies) {

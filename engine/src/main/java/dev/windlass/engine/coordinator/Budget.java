@@ -59,6 +59,7 @@ final class Budget {
     private long pendingBytes;
     private @Nullable Room overload;
     private @Nullable Room shortage;
+    private @Nullable Room diskAfterAnyLoss;
 
     Budget(NodeContext node, Roster roster) {
         this.roster = roster;
@@ -104,6 +105,7 @@ final class Budget {
         boolean allUp = live.size() == roster.lineup().count();
         Forecast disk = unlessStillShort(DiskForecast.of(layout, live, allUp, pendingBytes));
         forecasts.put(Resource.DISK, disk);
+        diskAfterAnyLoss = DiskForecast.afterAnyLoss(layout, live, allUp, pendingBytes);
         Optional<Forecast> rows = RowForecast.of(layout, pendingBytes).map(this::unlessStillShort);
         rows.ifPresent(fullest -> forecasts.put(Resource.ROWS, fullest));
         Forecast diskOrRows = rows.map(disk::orTighter).orElse(disk);
@@ -170,7 +172,12 @@ final class Budget {
     }
 
     private List<Room> rooms() {
-        return forecasts.values().stream().map(Forecast::room).toList();
+        return forecasts.values().stream()
+                .map(Forecast::room)
+                .map(room -> room.resource() == Resource.DISK && !room.equals(shortage) && diskAfterAnyLoss != null
+                        ? diskAfterAnyLoss
+                        : room)
+                .toList();
     }
 
     private void noteFootprints(Collection<Usage> usages, Plan plan) {
@@ -189,8 +196,9 @@ final class Budget {
     private void shareOut(Forecast tightest, Forecast nextWindow, Map<Integer, Report> reports, Plan plan) {
         long shareBytes = Math.ceilDiv(tightest.inputBytes(), plan.ownerNodes().length);
         long nextShareBytes = Math.ceilDiv(nextWindow.inputBytes(), plan.ownerNodes().length);
-        boolean diskIsScarce =
-                rooms().stream().anyMatch(room -> room.resource() == Resource.DISK && room.deservesWarning());
+        boolean diskIsScarce = forecasts.values().stream()
+                .map(Forecast::room)
+                .anyMatch(room -> room.resource() == Resource.DISK && room.deservesWarning());
         reports.forEach((node, report) -> allowances.put(
                 node,
                 new Allowance(

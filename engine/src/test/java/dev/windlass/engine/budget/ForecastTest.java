@@ -82,6 +82,20 @@ class ForecastTest {
     }
 
     @Test
+    void threeDisksWithRoomTakeWritesButLeaveNoneToLose() {
+        IntFunction<Usage> three = node -> usage(node, node < 2 ? 0 : 1_000_000, 10, 0);
+        IntFunction<Usage> four = node -> usage(node, node < 1 ? 0 : 1_000_000, 10, 0);
+
+        assertThat(diskInput(three)).isPositive();
+        assertThat(DiskForecast.afterAnyLoss(layout(5, 0), nodes(5, three), true, 0)
+                        .share())
+                .isEqualTo(1);
+        assertThat(DiskForecast.afterAnyLoss(layout(5, 0), nodes(5, four), true, 0)
+                        .deservesWarning())
+                .isFalse();
+    }
+
+    @Test
     void nodesOnOneDiskShareItsRoom() {
         assertThat(diskInput(_ -> usage(7, 2_500, 500, 0))).isEqualTo(diskInput(node -> usage(node, 500, 500, 0)));
     }
