@@ -90,6 +90,9 @@ public record ClusterStatus(
             String detail,
             @Nullable Bottleneck slow,
             @Nullable String release) {
+        /** The detail of a node that has been told to stop. It still holds all its copies. */
+        public static final String STOPPING = "is handing over its partitions before it stops";
+
         public NodeStatus(int id, NodeState state, int partitions, String detail) {
             this(id, state, partitions, detail, null, null);
         }

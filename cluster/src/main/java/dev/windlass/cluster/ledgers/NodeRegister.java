@@ -4,11 +4,14 @@ import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 
@@ -18,6 +21,11 @@ import org.apache.zookeeper.data.Stat;
  */
 public final class NodeRegister {
     private static final int RECORDS_PER_CALL = 100;
+
+    /** Neither holds a value. ZooKeeper notes when each was last written, by the one clock of its leader. */
+    private static final String RESTART_TURN = "/restart-turn";
+
+    private static final String RESTART_CLOCK = "/restart-clock";
 
     private final KnownNodes known;
     private final CatalogSession session;
@@ -56,6 +64,32 @@ public final class NodeRegister {
                 return false;
             }
         }));
+    }
+
+    /** Takes the one turn to restart a node, unless somebody has within that time. False may hide a success. */
+    public boolean takeRestartTurn(Duration length) throws IOException, InterruptedException {
+        return Futures.await(session.call(zooKeeper -> {
+            try {
+                if (zooKeeper.exists(RESTART_TURN, false) == null) {
+                    zooKeeper.multi(List.of(createEmpty(RESTART_TURN), createEmpty(RESTART_CLOCK)));
+                    return true;
+                }
+                long now = zooKeeper.setData(RESTART_CLOCK, new byte[0], -1).getMtime();
+                Stat last = zooKeeper.exists(RESTART_TURN, false);
+                // A clock that has been put back must not bar restarts until it has caught up.
+                if (Math.abs(now - last.getMtime()) < length.toMillis()) {
+                    return false;
+                }
+                zooKeeper.setData(RESTART_TURN, new byte[0], last.getVersion());
+                return true;
+            } catch (KeeperException.NodeExistsException | KeeperException.BadVersionException _) {
+                return false;
+            }
+        }));
+    }
+
+    private static Op createEmpty(String path) {
+        return Op.create(path, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
     }
 
     /** Tells whether no ledger has a copy on a node. That stays so for a retiring one, which is given no new copies. */

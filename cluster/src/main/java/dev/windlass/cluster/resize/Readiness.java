@@ -23,7 +23,10 @@ record Readiness(NodeList list, ClusterStatus status) {
         }
         if (!list.isChanging()) {
             return status.fullyReplicated()
-                    ? Optional.empty()
+                    ? status.nodes().stream()
+                            .filter(node -> node.detail().equals(NodeStatus.STOPPING))
+                            .findFirst()
+                            .map(node -> "node " + node.id() + " to start again")
                     : obstacle().or(() -> Optional.of("all nodes to answer"));
         }
         String newcomers = list.step().newcomers().stream()
@@ -32,7 +35,10 @@ record Readiness(NodeList list, ClusterStatus status) {
         return obstacle().or(() -> Optional.of(newcomers.isEmpty() ? "the retirement to begin" : newcomers));
     }
 
-    /** A step needs every node to be up and checked, apart from those that it takes away. */
+    /**
+     * A step needs every node to be up and checked, apart from those that it takes away. Adding takes no copy away, and is the
+     * remedy for nodes that lack disk or memory, so it needs them only to answer.
+     */
     Optional<String> obstacle() {
         if (status.coordinator() == null) {
             return Optional.of("a coordinator");
@@ -46,9 +52,10 @@ record Readiness(NodeList list, ClusterStatus status) {
                 ? list.step().newcomers().stream().map(Newcomer::id).toList()
                 : leavers;
         boolean stalled = list.size() == NODES_WITHOUT_SPARE && going.stream().anyMatch(this::isDown);
+        boolean adding = !going.isEmpty() && going.stream().allMatch(id -> id >= list.size());
         return status.nodes().stream()
                 .filter(node -> !going.contains(node.id()))
-                .filter(node -> stalled ? node.state() == NodeState.DOWN : node.state() != NodeState.UP)
+                .filter(node -> (stalled || adding) ? node.state() == NodeState.DOWN : node.state() != NodeState.UP)
                 .findFirst()
                 .map(node -> "node " + node.id() + ", which " + node.detail());
     }

@@ -11,6 +11,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Node;
 import dev.windlass.engine.Requester;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -21,6 +22,9 @@ import java.util.function.UnaryOperator;
  * to repeat. It throws {@link RefusedStep}, or {@link EngineException} when it has no answer now.
  */
 public final class Resizer {
+    /** Long enough for a node to get the order to restart, and for the status to show it. */
+    private static final Duration RESTART_TURN = Duration.ofSeconds(10);
+
     private final NodeConfig config;
     private final NodeRegister register;
     private final ListWriter writer;
@@ -67,12 +71,16 @@ public final class Resizer {
 
     /** Has a node end its process, provided that the cluster is fully replicated. */
     public Outlook restart(int id) throws InterruptedException {
-        Outlook before = outlook();
-        Steps.requireMember(before.list(), id);
-        if (before.waitingFor().isPresent()) {
-            throw EngineException.unavailable(
-                    "A restart must wait for " + before.waitingFor().get());
+        requireFitToRestart(id);
+        try {
+            if (!register.takeRestartTurn(RESTART_TURN)) {
+                throw EngineException.unavailable("A restart must wait for the one that has just been asked for");
+            }
+        } catch (IOException e) {
+            throw votersSilent(e);
         }
+        // The last turn's node may have begun to stop since the first look.
+        Outlook before = requireFitToRestart(id);
         Requester.requireCurrentWaiting();
         try {
             PeerCalls.restart(config, id);
@@ -80,6 +88,21 @@ public final class Resizer {
             throw EngineException.unavailable("Node " + id + " did not answer: " + e.getMessage());
         }
         return new Outlook(before.list(), before.status(), Optional.of("node " + id + " to start again"));
+    }
+
+    private Outlook requireFitToRestart(int id) throws InterruptedException {
+        Outlook outlook = outlook();
+        Steps.requireMember(outlook.list(), id);
+        if (outlook.waitingFor().isPresent()) {
+            throw EngineException.unavailable(
+                    "A restart must wait for " + outlook.waitingFor().get());
+        }
+        return outlook;
+    }
+
+    private static EngineException votersSilent(IOException cause) {
+        return EngineException.unavailable(
+                "The voters, which keep the list of nodes, do not answer: " + cause.getMessage());
     }
 
     private Outlook update(UnaryOperator<NodeList> change) throws InterruptedException {
@@ -94,8 +117,7 @@ public final class Resizer {
                 }
             }
         } catch (IOException e) {
-            throw EngineException.unavailable(
-                    "The voters, which keep the list of nodes, do not answer: " + e.getMessage());
+            throw votersSilent(e);
         }
     }
 }

@@ -74,6 +74,15 @@ class StepsTest {
                 .isEmpty();
     }
 
+    @Test
+    void addingWaitsOnlyForNodesThatDoNotAnswer() {
+        NodeList adding = Steps.add(listOf(3), List.of(SPARE));
+
+        assertThat(obstacle(adding, Map.of(0, NodeState.RECOVERING, 1, NodeState.EXCLUDED)))
+                .isEmpty();
+        assertThat(obstacle(adding, Map.of(2, NodeState.DOWN))).contains("node 2, which is not up");
+    }
+
     private static Optional<String> obstacle(NodeList list, Map<Integer, NodeState> notUp) {
         List<ClusterStatus.NodeStatus> nodes = IntStream.range(0, list.size())
                 .mapToObj(id -> new ClusterStatus.NodeStatus(id, notUp.getOrDefault(id, NodeState.UP), 1, "is not up"))

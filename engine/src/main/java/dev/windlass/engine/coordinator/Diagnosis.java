@@ -115,7 +115,7 @@ record Diagnosis(
         String doing = problem.isEmpty() ? report.loop().activity() : problem;
         return status.apply(
                 problem.isEmpty() ? NodeState.UP : NodeState.RECOVERING,
-                report.leaving() ? "is handing over its partitions before it stops" : doing);
+                report.leaving() ? NodeStatus.STOPPING : doing);
     }
 
     private String whyDown(int node) {
