@@ -206,7 +206,9 @@ public final class InputLog implements AutoCloseable {
                     Attachment.Checkpoint.class::isInstance);
             bytesSinceCheckpoint -= covered;
             extents.markCompacted();
-            journal.trim(extents.firstPositionAfter(expiredThrough, checkpoint.position()));
+            journal.trim(
+                    checkpoint.position(),
+                    checkpoint.extents().stream().map(Extents.Extent::span).toList());
             journal.collectGarbage();
         }
     }

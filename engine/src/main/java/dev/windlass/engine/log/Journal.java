@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * An endless replicated log of records, with one writer at a time.
@@ -166,13 +167,31 @@ public final class Journal {
 
     /** Lets go of the records before a position. Those that share a ledger with later ones go at a later call. */
     public void trim(long position) {
-        if (Span.segmentOf(position) == Span.segmentOf(appender.end()) && Span.entryOf(position) > 0) {
+        trim(position, List.of());
+    }
+
+    /** Like {@link #trim(long)}, but keeps some spans wherever they lie. What lies between them goes. */
+    public void trim(long position, List<Span> kept) {
+        List<Span> needed = Span.union(Stream.concat(kept.stream(), Stream.of(new Span(position, Long.MAX_VALUE)))
+                .toList());
+        if (isWorthRolling(needed)) {
             appender.requestRoll();
         }
-        if (manifest.value().trimmedTo(position).segments().size()
+        if (manifest.value().trimmedTo(needed).segments().size()
                 < manifest.value().segments().size()) {
-            manifest.update(current -> current.trimmedTo(position));
+            manifest.update(current -> current.trimmedTo(needed));
         }
+    }
+
+    /** Tells whether all that is needed lies past the start of the open ledger, or most of that ledger is not needed. */
+    private boolean isWorthRolling(List<Span> needed) {
+        long end = appender.end();
+        Span open = new Span(Span.position(Span.segmentOf(end), 0), end);
+        long neededEntries = needed.stream()
+                .filter(open::overlaps)
+                .mapToLong(span -> Math.min(span.end(), end) - Math.max(span.start(), open.start()))
+                .sum();
+        return needed.getFirst().start() > open.start() || 2 * neededEntries < Span.entryOf(end);
     }
 
     /** Deletes the ledgers that are no longer needed, or never came into use. Call it regularly. */

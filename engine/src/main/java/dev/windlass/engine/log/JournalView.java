@@ -34,7 +34,7 @@ public final class JournalView {
         return outline;
     }
 
-    /** Tells whether the records of a span are there. If so, all later ones are too. */
+    /** Tells whether the records of a span are there. If so, all later ones are too, in a journal that is trimmed only from its start. */
     public boolean holds(Span span) {
         return outline.segments().stream()
                 .map(Manifest.Segment::span)

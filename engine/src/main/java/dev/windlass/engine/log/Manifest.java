@@ -80,10 +80,10 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
         return new Manifest(epoch, rolled, attachments, unused);
     }
 
-    /** Drops the segments that end at or before a position. */
-    Manifest trimmedTo(long position) {
-        Predicate<Segment> ended = segment ->
-                segment.entries() != Segment.OPEN && Span.position(segment.number(), segment.entries()) <= position;
+    /** Drops the segments that have ended, and that none of some spans touches. */
+    Manifest trimmedTo(List<Span> needed) {
+        Predicate<Segment> ended =
+                segment -> segment.entries() != Segment.OPEN && needed.stream().noneMatch(segment.span()::overlaps);
         List<Long> unused = new ArrayList<>(garbage);
         segments.stream().filter(ended).forEach(segment -> unused.add(segment.ledgerId()));
         return new Manifest(epoch, segments.stream().filter(ended.negate()).toList(), attachments, unused);

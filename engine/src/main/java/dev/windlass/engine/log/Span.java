@@ -1,5 +1,9 @@
 package dev.windlass.engine.log;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
 /** A stretch of a journal, from the position of a record's start up to that of a record's end. Positions ascend. */
 public record Span(long start, long end) {
     public static final Span ALL = new Span(0, Long.MAX_VALUE);
@@ -14,6 +18,22 @@ public record Span(long start, long end) {
 
     static int entryOf(long position) {
         return (int) position;
+    }
+
+    /** Returns the fewest spans that hold the same positions as the given ones, in order. */
+    static List<Span> union(List<Span> spans) {
+        List<Span> joined = new ArrayList<>();
+        spans.stream()
+                .sorted(Comparator.comparingLong(Span::start))
+                .forEach(span -> joined.add(
+                        !joined.isEmpty() && span.start <= joined.getLast().end
+                                ? joined.removeLast().covering(span)
+                                : span));
+        return joined;
+    }
+
+    boolean overlaps(Span other) {
+        return start < other.end && other.start < end;
     }
 
     public Span covering(Span other) {

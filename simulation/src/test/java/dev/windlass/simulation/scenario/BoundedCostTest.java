@@ -60,6 +60,35 @@ class BoundedCostTest {
         });
     }
 
+    @Test
+    void aRecordFarAheadKeepsOnlyItsOwnStretchOfTheJournal() {
+        int farWindow = 900;
+        s.partitions = 1;
+        s.keptWindows = 5;
+        s.futureWindows = farWindow;
+        s.run(() -> {
+            s.submit(farWindow, 10);
+            long early = peakLedgerBytes(0, 200);
+            long late = peakLedgerBytes(200, 600);
+            restartAll(599);
+            s.clients.publish(farWindow);
+
+            assertThat(late).isLessThanOrEqualTo(early + early / 2);
+            s.clients.verify(3);
+        });
+    }
+
+    private long peakLedgerBytes(int fromWindow, int untilWindow) {
+        long peak = 0;
+        for (int window = fromWindow; window < untilWindow; window++) {
+            s.submit(window, 100);
+            s.clients.publish(window);
+            s.world.sleep(500);
+            peak = Math.max(peak, s.cluster.site().ledgers().bytes());
+        }
+        return peak;
+    }
+
     private double meanBytesReadInPeriod(int period) {
         LongSummaryStatistics bytes = new LongSummaryStatistics();
         for (int window = period * WINDOWS_PER_PERIOD; window < (period + 1) * WINDOWS_PER_PERIOD; window++) {
