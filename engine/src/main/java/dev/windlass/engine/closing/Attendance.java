@@ -29,6 +29,9 @@ final class Attendance {
 
     private long offset;
 
+    /** When this node last found itself present. It ran until then, though its last report may be a round older. */
+    private long selfPresentAt = Long.MIN_VALUE;
+
     /**
      * A node's last sign of life.
      *
@@ -96,7 +99,7 @@ final class Attendance {
                 .endedAt(now, restarted ? Retries.DETOUR_MILLIS : Math.min(awayMillis, askedMillis));
         delays.noteAbsence(ended);
         if (node == self.id()) {
-            delays.noteOutage(last.time(), now);
+            delays.noteOutage(Math.max(last.time(), selfPresentAt), now);
         }
         if ((ingestIsDown || node == self.id()) && (restarted || awayMillis >= Retries.TIMEOUT_MILLIS)) {
             // A request that was sent just before the process started may hang until its time-out.
@@ -118,6 +121,9 @@ final class Attendance {
                 present.clear(node);
                 delays.noteAbsence(begin(node, lastSignOf(node), firstOpen));
             }
+        }
+        if (present.get(self.id())) {
+            selfPresentAt = now;
         }
         delays.away()
                 .filter(absence -> observer.isDown(absence.node()))

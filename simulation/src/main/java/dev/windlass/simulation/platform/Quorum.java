@@ -35,7 +35,10 @@ final class Quorum {
     /** Tells whether a node can reach a voter that follows a working leader. */
     boolean serves(int node) {
         if (!canLead(leader)) {
-            elect();
+            // A lone voter that is only paused has nobody to lose its office to.
+            if (topology.voters() > 1 || !topology.machine(leader).process().isAlive()) {
+                elect();
+            }
             return false;
         }
         for (int voter = 0; voter < topology.voters(); voter++) {

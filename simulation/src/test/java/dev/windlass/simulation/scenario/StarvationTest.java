@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.Slowness;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,25 @@ class StarvationTest {
                 assertPauseIsNoticed(s, (s.clients.status().coordinator() + 1 + turn % 4) % s.nodes, pauseMillis);
                 s.world.sleep(10_000 - pauseMillis);
             }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aSingleNodeThatStuttersCountsTheTimeInWhichItRunsAndPublishes(int seed) {
+        Scenario s = new Scenario(seed);
+        s.nodes = 1;
+        s.clock = ClockMode.WALL;
+        s.run(() -> {
+            Runnable cure =
+                    Slowness.STUTTER.inflictOn(s.world, s.cluster.process(0).machine());
+            for (int turn = 0; turn < 10; turn++) {
+                long now = s.clients.watermark().now();
+                assertThat(s.clients.writer().submitAt(now).accepts(now)).isTrue();
+                s.clients.publish(now / s.windowMillis);
+            }
+            cure.run();
+            s.clients.verify(2);
         });
     }
 
