@@ -106,7 +106,9 @@ public final class Worker {
             partitions.admission().credit().grant(allowance);
             node.platform().ledgers().setThrifty(allowance.diskIsScarce());
         }
-        boolean restored = attempt != null && attempt.report().ready();
+        // A member without partitions has nothing to restore.
+        boolean restored =
+                attempt == null ? isMemberOf(view.plan()) : attempt.report().ready();
         node.platform().ledgers().setCatchingUp(!restored || directive.batch() != null);
         view.changed().raise();
         noteChange();
@@ -137,11 +139,14 @@ public final class Worker {
             attempt.cancel();
             attempt = null;
         }
-        boolean member = plan.members().contains(new Plan.Member(node.id(), incarnation));
-        partitions.adopt(plan, member);
+        partitions.adopt(plan, isMemberOf(plan));
         if (!partitions.all().isEmpty()) {
             attempt = new Attempt(node, plan, partitions.all(), threads, soleAttempt, changed, this::noteChange);
         }
+    }
+
+    private boolean isMemberOf(Plan plan) {
+        return plan.members().contains(new Plan.Member(node.id(), incarnation));
     }
 
     private Request.Done receive(Frame frame) {

@@ -98,7 +98,9 @@ final class SimLedgers implements Ledgers {
     public void setThrifty(boolean thrifty) {}
 
     @Override
-    public void setCatchingUp(boolean catchingUp) {}
+    public void setCatchingUp(boolean catchingUp) {
+        process.machine().setCatchingUp(catchingUp);
+    }
 
     @Override
     public Copies copies() {

@@ -21,6 +21,7 @@ public final class Machine {
     private int jobSlowdown = 1;
     private long computeDelayMicros;
     private boolean diskFull;
+    private boolean catchingUp;
     private long soundScratchReads = Long.MAX_VALUE;
     private long diskBytes = UNLIMITED;
     private LongSupplier usedDiskBytes = () -> 0;
@@ -106,6 +107,15 @@ public final class Machine {
 
     public void setSlowdown(int factor) {
         slowdown = factor;
+    }
+
+    /** Tells whether the engine has asked that the check of its copies give way. */
+    public boolean isCatchingUp() {
+        return catchingUp;
+    }
+
+    public void setCatchingUp(boolean catchingUp) {
+        this.catchingUp = catchingUp;
     }
 
     public boolean isDiskFull() {

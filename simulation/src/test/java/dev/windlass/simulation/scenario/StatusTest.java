@@ -19,6 +19,18 @@ class StatusTest {
     private final Scenario s = new Scenario(1);
 
     @Test
+    void aNodeWithoutPartitionsDoesNotPutOffTheCheckOfItsCopies() {
+        Scenario few = new Scenario(1);
+        few.partitions = 3;
+        few.run(() -> {
+            few.world.sleep(2_000);
+
+            assertThat(few.cluster.nodes())
+                    .noneMatch(node -> few.cluster.process(node).machine().isCatchingUp());
+        });
+    }
+
+    @Test
     void aStepThatIsAnnouncedDoesNotTakeANodeThatHasJustDiedForUp() {
         s.run(() -> {
             s.cluster.site().setLineup(new Lineup(s.nodes, Set.of(), Set.of(), true), 0);
