@@ -157,11 +157,17 @@ class ForgetfulDisksTest {
         try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
             cluster.writeAndClose(10);
             cluster.stop(0);
-            long before = cluster.catalog().generationOf(0).join();
             AutoCloseable rollBack = cluster.backUpZooKeeper();
             cluster.start(0);
-            cluster.writeAndClose(10);
-            cluster.awaitGenerationAbove(0, before);
+            // The store has noted one generation for certain once the catalog has the next.
+            for (int raised = 0; raised < 2; raised++) {
+                long before = Futures.awaitZooKeeper(() -> cluster.catalog().generationOf(0));
+                Ledgers.Writer writer = write(cluster.node(0), 0);
+                TestCluster.await("a new generation", () -> {
+                    append(writer, 1);
+                    return cluster.catalog().generationOf(0).join() > before;
+                });
+            }
             cluster.stop(0);
             rollBack.close();
 

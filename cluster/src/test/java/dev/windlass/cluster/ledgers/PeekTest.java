@@ -78,9 +78,8 @@ class PeekTest {
     void anOldOrEmptyBookieHidesNoEntry(boolean empty) throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             Ledgers.Writer writer = write(cluster.node(0), 10);
-            cluster.stop(1);
+            // A start of the node would seal the ledger under its writer.
             cluster.backUp(1);
-            cluster.start(1);
             append(writer, 20);
             cluster.stop(1);
             if (empty) {

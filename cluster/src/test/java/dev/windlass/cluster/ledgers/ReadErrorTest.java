@@ -67,7 +67,7 @@ class ReadErrorTest {
             cluster.stop(0);
 
             Ledgers.Reader reader;
-            try (var _ = cluster.makeUnreadable(cluster.ledgerFiles(0).getFirst())) {
+            try (var _ = cluster.makeUnreadable(cluster.fileOf(0, ledgerId))) {
                 cluster.start(0);
                 reader = cluster.node(0).seal(ledgerId).join();
                 assertThatThrownBy(reader.read(0, ENTRIES)::join)

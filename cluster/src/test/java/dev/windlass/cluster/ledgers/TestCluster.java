@@ -11,9 +11,11 @@ import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.ports.FreePorts;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -261,14 +263,20 @@ final class TestCluster implements AutoCloseable {
         return writer.id();
     }
 
-    /** Copies a stopped node's disk, for {@link #rollBack}. */
-    void backUp(int node) throws IOException {
+    /** Copies a node's disk, for {@link #rollBack}. It begins again if a running node renames or deletes a file meanwhile. */
+    void backUp(int node) throws Exception {
         Path backup = root.resolve("backup-" + node);
-        try (Stream<Path> paths = Files.walk(dataDir(node))) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, backup.resolve(dataDir(node).relativize(path)));
+        await("the disk is copied", () -> {
+            DurableFiles.deleteTree(backup);
+            try (Stream<Path> paths = Files.walk(dataDir(node))) {
+                for (Path path : paths.toList()) {
+                    Files.copy(path, backup.resolve(dataDir(node).relativize(path)));
+                }
+                return true;
+            } catch (NoSuchFileException | UncheckedIOException _) {
+                return false;
             }
-        }
+        });
     }
 
     void rollBack(int node) throws IOException {
