@@ -17,8 +17,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The next window was due {{ $value | humanizeDuration }} ago."}
 
+      # Before the first window there is no series of published ones.
       - alert: WindlassNotPublishing
-        expr: max(windlass_cluster_closed_windows) > 0 and max(changes(windlass_cluster_published_window[5m])) == 0
+        expr: max(windlass_cluster_closed_windows) > 0 unless max(changes(windlass_cluster_published_window[5m])) > 0
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Windows are closed, but none is being published."}
@@ -122,6 +123,11 @@ groups:
         expr: increase(windlass_audit_losses_total{log=~"admin|ingest", cause="unwritten"}[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} could not write its audit log '{{ $labels.log }}'. Look at its disk, and keep its own log, which has the missing changes."}
+
+      - alert: WindlassCertificateExpiring
+        expr: min(windlass_certificate_expiry_seconds) - time() < 60 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A node's certificate expires in {{ $value | humanizeDuration }}. Its peers will then refuse it. Renew all of them."}
 
       # The last line spares a cluster that has had no links yet.
       - alert: WindlassNoLinksArriving

@@ -136,6 +136,29 @@ tests:
           - {labels: '{alertname="WindlassKafkaLagging"}', value: 1}
           - {labels: '{alertname="WindlassKafkaSourceWaiting"}', value: 1}
 
+  - name: the first window is closed and never published
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'windlass_cluster_closed_windows', values: '1x20'}
+      - {series: 'windlass_certificate_expiry_seconds', values: '70000000x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="WindlassNotPublishing"}', value: 1}
+
+  - name: a certificate has a month left
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'windlass_certificate_expiry_seconds', values: '2600000x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="WindlassCertificateExpiring"}', value: 1}
+
   - name: one source hangs, and the only source of another topic dies
     interval: 30s
     input_series:

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param failures the latest ones, newest first
  * @param clusterTime the time by which the wall clock closes windows; null if the node cannot be sure
  * @param clusterId tells the cluster from any other, also from one that is restored from its backup; null on a new node
+ * @param certificateWarning null unless the answering node's certificate will soon expire
  */
 public record Status(
         boolean ready,
@@ -33,7 +34,8 @@ public record Status(
         @Nullable String jobFailure,
         List<Failure> failures,
         @Nullable Long clusterTime,
-        @Nullable String clusterId) {
+        @Nullable String clusterId,
+        @Nullable String certificateWarning) {
 
     public Status {
         budgets = Objects.requireNonNullElse(budgets, List.of());

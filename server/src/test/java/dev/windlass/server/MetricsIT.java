@@ -24,6 +24,7 @@ class MetricsIT {
     void metricsFollowTheCluster(@TempDir Path directory) throws IOException {
         try (RunningCluster cluster = RunningCluster.create(directory, 3, "--clock", "manual")) {
             cluster.send(0, "first", "1,2,1000\n2,3,1000\n,3,1000\n4,5,99999999\n");
+            await(cluster, "windlass_cluster_closed_windows", 0);
             int supersteps = cluster.publish(0).get("supersteps").asInt();
             cluster.send(0, "second", "1,2,1000\n");
             cluster.node(0).get("/v1/accounts/unseen-one");
@@ -70,6 +71,7 @@ class MetricsIT {
                     .containsAll(served)
                     .filteredOn(name -> !served.contains(name))
                     .containsOnly(
+                            "windlass_certificate_expiry_seconds",
                             "windlass_cluster_overdue_seconds",
                             "windlass_cluster_node_not_up",
                             "windlass_cluster_recent_failures",

@@ -15,6 +15,7 @@ import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.User;
 import dev.windlass.server.links.JsonValues;
 import dev.windlass.server.metrics.Metrics;
+import dev.windlass.server.security.CertificateExpiry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ record Control(Backend backend) {
             long time,
             @Nullable Long clusterTime,
             @Nullable String clusterId,
+            @Nullable String certificateWarning,
             User user,
             long heapUsedBytes,
             long heapMaxBytes,
@@ -143,6 +145,11 @@ record Control(Backend backend) {
                 System.currentTimeMillis(),
                 clusterTime.isPresent() ? clusterTime.getAsLong() : null,
                 new SameCluster(backend).id().orElse(null),
+                backend.node()
+                        .tls()
+                        .map(CertificateExpiry::of)
+                        .flatMap(CertificateExpiry::warning)
+                        .orElse(null),
                 call.user(),
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),

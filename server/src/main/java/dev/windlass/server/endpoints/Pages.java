@@ -6,9 +6,12 @@ import dev.windlass.server.http.Reply;
 import dev.windlass.server.text.Excerpts;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the files in the jar. They hold no data, and are there while the node is still starting. */
 final class Pages {
@@ -25,29 +28,38 @@ final class Pages {
             "json", "application/json",
             "svg", "image/svg+xml");
 
+    private static final Map<String, byte[]> FILES = new ConcurrentHashMap<>();
+
     private Pages() {}
 
-    static void console(Call call, Reply reply) throws IOException {
+    static void console(Call call, Reply reply) {
         send("/console/", "index.html", reply);
     }
 
-    static void consoleFile(Call call, Reply reply) throws IOException {
+    static void consoleFile(Call call, Reply reply) {
         send("/console/", call.argument(name -> name), reply);
     }
 
-    static void openApi(Call call, Reply reply) throws IOException {
+    static void openApi(Call call, Reply reply) {
         send("/", "openapi.json", reply);
     }
 
-    private static void send(String directory, String name, Reply reply) throws IOException {
+    private static void send(String directory, String name, Reply reply) {
         Matcher parts = FILE_NAME.matcher(name);
         String mediaType = parts.matches() ? MEDIA_TYPES.get(parts.group(1)) : null;
-        try (InputStream file = mediaType == null ? null : Pages.class.getResourceAsStream(directory + name)) {
-            if (mediaType == null || file == null) {
-                throw new Problem(404, "There is no file " + Excerpts.quote(name));
-            }
-            reply.header("Content-Security-Policy", POLICY);
-            file.transferTo(reply.body(mediaType));
+        byte[] content = mediaType == null ? null : FILES.computeIfAbsent(directory + name, Pages::read);
+        if (mediaType == null || content == null) {
+            throw new Problem(404, "There is no file " + Excerpts.quote(name));
+        }
+        reply.header("Content-Security-Policy", POLICY);
+        reply.constant(mediaType, content);
+    }
+
+    private static byte @Nullable [] read(String resource) {
+        try (InputStream file = Pages.class.getResourceAsStream(resource)) {
+            return file == null ? null : file.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

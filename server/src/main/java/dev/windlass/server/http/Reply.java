@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
@@ -13,6 +15,7 @@ import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.content.ByteBufferContentSource;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import tools.jackson.core.JsonGenerator;
@@ -66,6 +69,13 @@ public final class Reply {
         return new Body();
     }
 
+    /** Makes bytes that never change the whole body. They are not copied, so a slow reader costs no memory. */
+    public void constant(String contentType, byte[] content) {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType).put(HttpHeader.CONTENT_LENGTH, content.length);
+        unsent = content;
+        unsentSize = content.length;
+    }
+
     /** Returns a body of any length. It is always sent in chunks, because only the last chunk proves it whole. */
     public OutputStream stream(String contentType) {
         if (response.getRequest().getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_1) {
@@ -82,6 +92,23 @@ public final class Reply {
     }
 
     void sendAnswer(Route.Endpoint endpoint, Call call) throws IOException, InterruptedException {
+        answer(endpoint, call);
+        send(/* last= */ true);
+    }
+
+    /** Like {@link #sendAnswer}, but it does not wait for the client to take the end of the reply, or a {@link #constant}. */
+    void sendWithoutWaiting(Route.Endpoint endpoint, Call call, Callback sent)
+            throws IOException, InterruptedException {
+        answer(endpoint, call);
+        visit.beforeSending();
+        List<ByteBuffer> parts = new ArrayList<>();
+        for (int start = 0; start < unsentSize; start += BUFFER_BYTES) {
+            parts.add(ByteBuffer.wrap(unsent, start, Math.min(BUFFER_BYTES, unsentSize - start)));
+        }
+        Content.copy(new ByteBufferContentSource(parts), response, sent);
+    }
+
+    private void answer(Route.Endpoint endpoint, Call call) throws IOException, InterruptedException {
         try {
             ScopedValue.where(CallMemory.CURRENT, call.room().memory()).call(() -> {
                 endpoint.answer(call, this);
@@ -94,7 +121,6 @@ public final class Reply {
         } catch (Exception e) {
             throw new AssertionError("An endpoint throws nothing else", e);
         }
-        send(/* last= */ true);
     }
 
     /** Like {@link #sendAnswer}, for an endpoint that neither blocks nor fills the buffer. It does not wait for the client. */

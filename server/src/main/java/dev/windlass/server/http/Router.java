@@ -100,7 +100,13 @@ final class Router extends Handler.Abstract.NonBlocking {
                             route.lane().enter(Objects.requireNonNullElse(arrival.idempotencyKey(), ""), threads);
                     CallRoom room = new CallRoom(memory, route.lane(), Optional.of(pass))) {
                 room.holdOnly(0);
-                exchange.newReply(visit).sendAnswer(route.endpoint(), Call.of(exchange, match, room, visit));
+                Call call = Call.of(exchange, match, room, visit);
+                if (route.access() == Access.PUBLIC) {
+                    // Otherwise anybody could hold a thread and a place, by not reading.
+                    exchange.newReply(visit).sendWithoutWaiting(route.endpoint(), call, exchange.callback());
+                    return;
+                }
+                exchange.newReply(visit).sendAnswer(route.endpoint(), call);
             }
             exchange.callback().succeeded();
         });

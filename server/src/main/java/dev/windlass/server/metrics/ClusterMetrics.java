@@ -57,8 +57,13 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
             addFailures(status.failures(), gauges);
             addReserves(status.reserves(), gauges);
         }
+        if (status.firstOpenWindow() != null) {
+            long firstUnpublished = status.published() == null ? 0 : status.published() + 1;
+            gauges.add("closed_windows", "Windows that are closed and not published.", (double)
+                    (status.firstOpenWindow() - firstUnpublished));
+        }
         if (status.published() != null && status.firstOpenWindow() != null) {
-            addProgress(status.published(), status.firstOpenWindow(), status.clock(), gauges);
+            addProgress(status.published(), status.clock(), gauges);
             addLatestWindows(status.published(), gauges);
         }
         return gauges.snapshots.build();
@@ -127,10 +132,8 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
                 .map(room -> point((double) value.applyAsLong(room), Labels.of("resource", nameOf(room.resource()))));
     }
 
-    private void addProgress(long published, long firstOpen, ClockMode clock, Gauges gauges) {
+    private void addProgress(long published, ClockMode clock, Gauges gauges) {
         gauges.add("published_window", "The latest published window.", (double) published);
-        gauges.add(
-                "closed_windows", "Windows that are closed and not published.", (double) (firstOpen - 1 - published));
         if (clock == ClockMode.WALL) {
             long dueAt = settings.startOf(published + 2) + settings.grace().toMillis();
             long overdueMillis = Math.max(0, System.currentTimeMillis() - dueAt);

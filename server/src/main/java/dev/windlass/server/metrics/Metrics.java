@@ -18,6 +18,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -96,6 +97,14 @@ public final class Metrics {
                 .name("windlass_heap_reservable_bytes")
                 .help("The heap that all uses may reserve together.")
                 .callback(gauge -> gauge.call((double) memory.reservableBytes()))
+                .register(registry);
+    }
+
+    public void showCertificateExpiry(Instant time) {
+        GaugeWithCallback.builder()
+                .name("windlass_certificate_expiry_seconds")
+                .help("When this node's certificate expires, in seconds since 1970.")
+                .callback(gauge -> gauge.call((double) time.getEpochSecond()))
                 .register(registry);
     }
 

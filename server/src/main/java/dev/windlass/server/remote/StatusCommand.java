@@ -26,6 +26,9 @@ public final class StatusCommand extends RemoteCommand {
         print("published", Objects.toString(status.published(), "none known"));
         print("next window", status.blockedBy());
         status.warnings().forEach(warning -> print("warning", warning));
+        if (status.certificateWarning() != null) {
+            print("warning", status.certificateWarning());
+        }
         for (Status.Node node : status.nodes()) {
             print(
                     "node " + node.id(),

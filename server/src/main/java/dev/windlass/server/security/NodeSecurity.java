@@ -25,10 +25,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's certificate, tokens and audit log. Until it has read the tokens, it lets nobody in. */
 public final class NodeSecurity implements Guard {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
+
     /** Each read is a write for the voters, so 200 nodes cost them 20 a second. */
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
 
@@ -38,7 +41,7 @@ public final class NodeSecurity implements Guard {
 
     private record Started(TokenGuard guard, TokenCalls calls) {}
 
-    private final RareLog log = new RareLog(LoggerFactory.getLogger(NodeSecurity.class));
+    private final RareLog log = new RareLog(LOG);
     private final NodeTls tls;
     private final TokenList firstTokens;
     private volatile @Nullable Started started;
@@ -87,6 +90,9 @@ public final class NodeSecurity implements Guard {
             audit.put(kind, each);
             var _ = tidier.scheduleWithFixedDelay(each::tidy, 0, TIDY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         }
+        CertificateExpiry expiry = CertificateExpiry.of(tls);
+        metrics.showCertificateExpiry(expiry.time());
+        var _ = tidier.scheduleWithFixedDelay(() -> expiry.warning().ifPresent(LOG::warn), 0, 1, TimeUnit.HOURS);
         started = new Started(
                 new TokenGuard(known, kind -> Objects.requireNonNull(audit.get(kind)), clock),
                 new TokenCalls(register, known));

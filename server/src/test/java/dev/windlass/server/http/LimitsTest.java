@@ -81,11 +81,13 @@ class LimitsTest {
                 new Capacity(memory, Integer.MAX_VALUE),
                 (_, _, _) -> {})) {
             Caller node = new Caller(server.port());
-            while (crowd.size() < 60) {
+            // A probe that is read among the crowd takes a place and then frees it, so the crowd grows after each that
+            // gets in.
+            while (crowd.size() < 60 || !refuses(node, large)) {
+                assertThat(crowd).as("the crowd before a refusal").hasSizeLessThan(200);
                 crowd.add(node.open(large));
             }
 
-            RunningCluster.await("a refusal", () -> refuses(node, large));
             assertThat(node.get("/").status()).isEqualTo(200);
 
             for (Socket socket : crowd) {

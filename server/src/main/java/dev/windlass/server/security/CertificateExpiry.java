@@ -1,0 +1,24 @@
+package dev.windlass.server.security;
+
+import dev.windlass.cluster.NodeTls;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+
+/** When a node's certificate ends. All nodes' are usually made on one day, so the whole cluster would stop then. */
+public record CertificateExpiry(Instant time) {
+    private static final Duration NOTICE = Duration.ofDays(60);
+
+    public static CertificateExpiry of(NodeTls tls) {
+        return new CertificateExpiry(tls.certificate().getNotAfter().toInstant());
+    }
+
+    /** Returns what to tell an operator, if the end is near or past. */
+    public Optional<String> warning() {
+        return Instant.now().plus(NOTICE).isBefore(time)
+                ? Optional.empty()
+                : Optional.of(
+                        "This node's certificate is valid only until " + time + ", and no peer or client accepts it"
+                                + " after that. Renew it with 'windlass credentials', and restart the nodes in turn");
+    }
+}
