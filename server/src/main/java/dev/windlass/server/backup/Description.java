@@ -122,6 +122,7 @@ public record Description(
         List<String> options = new ArrayList<>(List.of("--job", job));
         options.addAll(jobSpec().arguments());
         options.addAll(List.of("--window", Durations.format(Duration.ofMillis(shape.windowMillis()))));
+        options.addAll(List.of("--grace", Durations.format(Duration.ofMillis(graceMillis))));
         options.addAll(List.of("--partitions", Integer.toString(shape.partitions()), "--clock", "manual"));
         return String.join(" ", options);
     }

@@ -55,7 +55,7 @@ class BackupFolderTest {
     void aWholeBackupNamesTheClusterThatItNeeds() {
         assertThat(verify().out())
                 .contains("window 9, which ends at 1970-01-01T00:10:00Z")
-                .contains("--job bfs --window 1m --partitions 2 --clock manual");
+                .contains("--job bfs --window 1m --grace 5s --partitions 2 --clock manual");
     }
 
     @Test
