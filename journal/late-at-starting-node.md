@@ -9,4 +9,8 @@
 **Fix.** It is absent until it reports, and [absent nodes are always waited for](late-at-long-silent-node.md). Two siblings: a port that accepted again still counted as closed, although a
 starting process lets requests hang. And a node that had just been added counted as present from that moment, although it had been refusing requests; it now begins as absent.
 
-**Test.** `ClientsPartTest.newClientsOutlastAnyFaults`, whose crashes end in restarts. **Cost.** While a node starts, windows wait 6.25 s and not 2.25 s.
+The outside check then found a third, under that rule: a new node waited 45 s to be let in, and refused one batch three times before it was in any list. Announced nodes now count as one absent node.
+
+**Tests.** `ClientsPartTest.newClientsOutlastAnyFaults`, whose crashes end in restarts, and `aNodeThatWaitsToBeLetInIsWaitedFor`.
+
+**Cost.** While a node starts, windows wait 6.25 s and not 2.25 s. They wait as long from the announcement of a new node until it reports.

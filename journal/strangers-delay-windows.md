@@ -8,6 +8,9 @@
 
 **Fix.** A refusal before the guard has let a request in holds nothing if the node's copy of the tokens lacks its token. That covers the limit on connections too.
 
-**Test.** `LimitsTest.aLaneHearsOfWhatTheGuardRefusesForNowButNotItsKey`.
+At first that had no effect on a real node, whose guard is wrapped by one that did not pass the question on. The script passed twice by chance, and we put its uneven waits down to a busy machine.
+Its control, with no wait at all, showed that to be wrong.
+
+**Tests.** `LimitsTest.aLaneHearsOfWhatTheGuardRefusesForNowButNotItsKey`, and `DiskOutageTest`.
 
 **Cost.** A token that is under a second old, and is refused because strangers crowd the node just then, is not waited for.

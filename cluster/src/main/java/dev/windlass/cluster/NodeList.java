@@ -104,6 +104,11 @@ public record NodeList(long cluster, int version, int voterChanges, List<Entry> 
     }
 
     public Lineup lineup() {
-        return new Lineup(size(), nodes(State.RETIRING), nodes(State.RETIRED), isChanging());
+        return new Lineup(
+                size(),
+                nodes(State.RETIRING),
+                nodes(State.RETIRED),
+                isChanging(),
+                !step.newcomers().isEmpty());
     }
 }

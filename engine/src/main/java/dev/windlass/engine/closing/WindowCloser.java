@@ -236,7 +236,9 @@ public final class WindowCloser {
                 .toList();
         if (stoppedMillis > 0) {
             queues.noteStopped(stoppedMillis, now, boundMillis);
-        } else if (delays.away().findAny().isPresent() || diverted.stream().anyMatch(window -> window != ANY_WINDOW)) {
+        } else if (delays.away().findAny().isPresent()
+                || node.lineup().awaitsNewcomers()
+                || diverted.stream().anyMatch(window -> window != ANY_WINDOW)) {
             queues.noteDiverted(now - before, now, boundMillis, gapMillis);
         } else if (!diverted.isEmpty()) {
             // Whoever is turned away unseen need not be a client, and may go on for ever.
@@ -248,12 +250,14 @@ public final class WindowCloser {
 
     /** Searches by bisection, since a long outage leaves any number of windows due. */
     private long firstAwaitingRetries(long from, long below) {
+        // Nodes that wait to be let in are absent too, but have no number to report by.
+        long newcomersMillis = node.lineup().awaitsNewcomers() ? DETOUR_MILLIS : 0;
         long low = from;
         long high = below;
         while (low < high) {
             long window = low + (high - low) / 2;
             long end = timeOf(window + 1);
-            if (delays.lastArrival(window, end, end + graceMillis) > now) {
+            if (delays.lastArrival(window, end, end + graceMillis) + newcomersMillis > now) {
                 high = window;
             } else {
                 low = window + 1;

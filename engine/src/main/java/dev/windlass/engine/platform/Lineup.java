@@ -11,8 +11,13 @@ import java.util.stream.IntStream;
  * @param retiring nodes that still run, but should hand their work over
  * @param retired nodes that are gone for good; no voter ever is
  * @param changing whether a change has been asked for and is not complete
+ * @param awaitsNewcomers whether nodes have been announced that are not let in yet, and may already be refusing clients
  */
-public record Lineup(int size, Set<Integer> retiring, Set<Integer> retired, boolean changing) {
+public record Lineup(int size, Set<Integer> retiring, Set<Integer> retired, boolean changing, boolean awaitsNewcomers) {
+    public Lineup(int size, Set<Integer> retiring, Set<Integer> retired, boolean changing) {
+        this(size, retiring, retired, changing, /* awaitsNewcomers= */ false);
+    }
+
     public static Lineup of(int nodes) {
         return new Lineup(nodes, Set.of(), Set.of(), false);
     }

@@ -40,6 +40,11 @@ public record DiskOutage(NodeConfig node) {
             public boolean admitsAtOnce(Arrival arrival) {
                 return guard.admitsAtOnce(arrival);
             }
+
+            @Override
+            public boolean isStranger(Arrival arrival) {
+                return guard.isStranger(arrival);
+            }
         };
     }
 

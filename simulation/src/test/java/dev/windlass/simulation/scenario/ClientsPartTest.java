@@ -79,6 +79,18 @@ class ClientsPartTest {
         });
     }
 
+    /** The newcomer refuses the batch three times, and nothing in the cluster sees that. */
+    @Test
+    void aNodeThatWaitsToBeLetInIsWaitedFor() {
+        run(() -> {
+            s.cluster.site().setLineup(new Lineup(s.nodes, Set.of(), Set.of(), true, true), 0);
+            long time = now();
+            s.world.sleep(6_000);
+
+            submit(s.clients.newSlowestWriter(), time);
+        });
+    }
+
     /** The client meets the node again and again, and loses 2 s each time, which is more than it can make up. */
     @ParameterizedTest
     @EnumSource(names = {"CRASH", "CUT_OFF_FROM_PEERS"})

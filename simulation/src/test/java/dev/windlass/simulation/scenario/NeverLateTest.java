@@ -410,7 +410,8 @@ class NeverLateTest {
             int untilTheyEnd = STRAGGLING_MILLIS
                     + GRACE_MILLIS
                     + (failure == Failure.CRASH ? RETRY_MILLIS : 3_400 + DETOUR_MILLIS);
-            int untilItIsBack = awayMillis - beforeDueMillis + DETOUR_MILLIS;
+            // Its return is seen up to a round later.
+            int untilItIsBack = awayMillis - beforeDueMillis + 250 + DETOUR_MILLIS;
             assertThat(lagMillis())
                     .isLessThan(Math.max(10_000, Math.min(untilTheyEnd, untilItIsBack) + PUBLISH_MILLIS));
             stragglers.join();
