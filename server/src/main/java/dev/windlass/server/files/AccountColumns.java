@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 final class AccountColumns {
     private static final List<Role> ENDS = List.of(Role.SRC, Role.DST);
 
+    /** Each column is compared with each, and a table may have thousands. */
+    private static final int MOST_COMPARED = 30;
+
     private final Columns columns;
     private final Layout layout;
     private final List<String> names;
@@ -53,6 +56,10 @@ final class AccountColumns {
         }
         if (!names.isEmpty() && !doubted.isEmpty()) {
             refuseRivals(doubted);
+        } else if (names.isEmpty() && open.size() == 2) {
+            refuseCloserPair(columns.free(column -> !columns.holdsDates(column)
+                    && !columns.holdsUnixTimes(column)
+                    && couldBeAnEnd(column, columns.of(Role.DST))));
         }
     }
 
@@ -125,6 +132,23 @@ final class AccountColumns {
                 throw couldBeIn(alike);
             }
         }
+        refuseCloserPair(others);
+    }
+
+    /** Countries or banks may stand first. Two other columns then have more ids in common than these have at all. */
+    private void refuseCloserPair(List<Integer> others) {
+        int codes = Math.max(body.distinct(columns.of(Role.SRC)), body.distinct(columns.of(Role.DST)));
+        List<Integer> varied = others.stream()
+                .filter(column -> body.distinct(column) > codes && !body.holdsLabels(column))
+                .limit(MOST_COMPARED)
+                .toList();
+        for (int one : varied) {
+            for (int other : varied) {
+                if (one < other && body.shared(one, other) > codes) {
+                    throw couldBeIn(List.of(one, other));
+                }
+            }
+        }
     }
 
     /** One of a pair gives way only if it is vague or holds people's names, and two of three signs speak for the other. */
@@ -154,7 +178,8 @@ final class AccountColumns {
     }
 
     private CommandFailure couldBeIn(List<Integer> rivals) {
-        return columns.failure("the accounts could be in %s and %s, or in %s. Name their columns with --src and --dst"
+        return columns.failure(("the accounts could be in %s and %s, or in %s. Name their columns with --src and --dst,"
+                        + " and keep two kinds of id apart with --src-prefix")
                 .formatted(
                         columns.describe(columns.of(Role.SRC)),
                         columns.describe(columns.of(Role.DST)),

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -26,7 +27,7 @@ final class AccountNames {
 
     /** The name of a row's own number. */
     private static final Pattern OF_ROWS = Pattern.compile(
-            "(txn?|trans|transaction|payment|transfer|event|row|record|edge|link|unnamed|index|ref|reference)? ?"
+            "(txn?|trans|transaction|payment|transfer|event|row|record|edge|link|unnamed|index( level)?|ref|reference)? ?"
                     + "(id|no|number|key|hash|ref|[0-9])?");
 
     /** Names of an end that are as usual for a channel, a label, a place, or the name of an account's holder. */
@@ -85,6 +86,19 @@ final class AccountNames {
     /** Tells whether a kind may be what another file calls just src and dst, as a customer may and a card may not. */
     static boolean isOfParties(String kind) {
         return kind.matches(PARTIES + "|sender|receiver|payer|payee");
+    }
+
+    /** Tells whether two kinds cannot be the same, as a device is neither a customer nor a card. */
+    static boolean arePlainlyTwo(String kind, String other) {
+        Predicate<String> thing = name -> name.matches(THINGS + "|ip");
+        return Stream.of(kind, other).anyMatch(thing)
+                && Stream.of(kind, other).allMatch(thing.or(AccountNames::isOfParties));
+    }
+
+    /** Tells whether a name is that of the type of an end, as from_type is beside from_id. */
+    static boolean isOfTheTypeOf(String name, String end) {
+        String stem = Role.plain(end).replaceFirst("id$", "");
+        return !stem.isEmpty() && Role.plain(name).matches(Pattern.quote(stem) + "(id)?(type|kind)");
     }
 
     private static String spaced(String name) {

@@ -42,7 +42,9 @@ final class Dates {
                     + "|\\d\\d?(/\\d\\d?/|[- ][A-Za-z]{3,9}[- ])(\\d\\d){1,2}|[A-Za-z]{3,9} \\d\\d?,? \\d{4}|\\d{8}(?=T\\d\\d))([T ,].*)?");
     private static final Pattern ANY_ORDER = Pattern.compile("([0-9]{1,2})([-/.])([0-9]{1,2})\\2([0-9]{2,4}).*");
     private static final String CLOCK = "[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]+)?)?( ?[AaPp][Mm]\\b)?";
-    private static final Pattern TIME_OF_DAY = Pattern.compile(CLOCK + "( ?(Z|UTC|[-+][0-9]{2}(:?[0-9]{2})?))?");
+    private static final Pattern TIME_OF_DAY =
+            Pattern.compile(CLOCK + "( ?(Z|UTC|[A-Z]{2,4}T|[-+][0-9]{2}(:?[0-9]{2})?))?");
+    private static final Pattern OTHER_CLOCK = Pattern.compile("[0-9]{1,2}[.h][0-9]{2}(\\.[0-9]{2})?");
     private static final Pattern CLOCK_IN_DATE = Pattern.compile("(?<![-+0-9])" + CLOCK);
     private static final Pattern STAND_IN_DATE = Pattern.compile("^(1970-01-01|1900-01-01|1899-12-3[01])[T ]");
     private static final Pattern MIDNIGHT = Pattern.compile("0?0:00(:00(\\.0+)?)?|12:00(:00(\\.0+)?)? ?[Aa][Mm]");
@@ -54,9 +56,13 @@ final class Dates {
     private static final String HOUR = "([01][0-9]|2[0-3])";
     private static final Pattern DIGITS_ONLY = Pattern.compile(YEAR_DIGITS + MONTH + DAY + "([0-9]{6})?");
 
+    /** 2401311334. As a Unix time it lies after 2036. */
+    private static final String SHORT_YEAR_AND_MINUTES = "(2[1-9]|3[0-9])" + MONTH + DAY + HOUR + "[0-5][0-9]";
+
     /** Dates of digits that are also common as counts from 1970, and so need to be confirmed. */
-    private static final Pattern DOUBTFUL_DIGITS = Pattern.compile(YEAR_DIGITS + MONTH + DAY + HOUR
-            + "([0-5][0-9]([0-5][0-9]{4})?)?|(" + DAY + MONTH + "|" + MONTH + DAY + ")(199|20[0-6])[0-9]");
+    private static final Pattern DOUBTFUL_DIGITS =
+            Pattern.compile(YEAR_DIGITS + MONTH + DAY + HOUR + "([0-5][0-9]([0-5][0-9]{4})?)?|(" + DAY + MONTH + "|"
+                    + MONTH + DAY + ")(199|20[0-6])[0-9]|" + SHORT_YEAR_AND_MINUTES);
 
     private static final Pattern SIX_DIGITS =
             Pattern.compile("[0-9]{2}" + MONTH + DAY + "|(" + DAY + MONTH + "|" + MONTH + DAY + ")[0-9]{2}");
@@ -139,6 +145,11 @@ final class Dates {
         return STAND_IN_DATE.matcher(time).replaceFirst("");
     }
 
+    /** Respells a time of day such as 15.30, 15.30.45 or 15h30. */
+    static String withColons(String clock) {
+        return OTHER_CLOCK.matcher(clock).matches() ? clock.replace('.', ':').replace('h', ':') : clock;
+    }
+
     static boolean looksLikeDigitsOfClock(String value) {
         return value.matches("[0-9]{1,6}");
     }
@@ -212,7 +223,7 @@ final class Dates {
 
     /** Reads a date of digits, in the order that the user gave. */
     long parseDigits(String digits) {
-        String year = digits.length() == 6 ? "(..)" : "(....)";
+        String year = digits.length() == 6 || digits.matches(SHORT_YEAR_AND_MINUTES) ? "(..)" : "(....)";
         String date = order == null || order == Order.YMD || (digits.length() > 6 && looksLikeDigitsOfDate(digits))
                 ? digits.replaceFirst("^" + year + "(..)(..)", "$1-$2-$3 ")
                 : digits.replaceFirst("^(..)(..)" + year, "$1/$2/$3 ");

@@ -4,6 +4,7 @@ import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,13 +48,17 @@ final class IdKinds {
     List<End> endsOf(String file, Layout layout, Columns columns) {
         Kind src = kindOf(Role.SRC, options.srcPrefix, file, layout, columns);
         Kind dst = kindOf(Role.DST, options.dstPrefix, file, layout, columns);
-        if (!src.equals(dst) && ((options.src != null && options.dst != null) || !src.prefix.isEmpty())) {
+        boolean oneKind = !src.prefix.isEmpty() || saysOneKind(src, dst, columns);
+        if (!src.equals(dst) && oneKind) {
             saidToBeOne.add(Set.of(src, dst));
         }
         boolean compared = severalFiles || differ(src, dst);
         oneKindAdvice = "--src %d --dst %d".formatted(columns.of(Role.SRC) + 1, columns.of(Role.DST) + 1);
         if (differ(src, dst) && layout.body().shared(columns.of(Role.SRC), columns.of(Role.DST)) > 0) {
             throw overlap(columns.describe(Role.SRC), columns.describe(Role.DST));
+        }
+        if (src.prefix.equals(dst.prefix) && !oneKind && options.idPrefixes.isEmpty()) {
+            refuseAnIdOfTwoTypes(layout.body(), columns);
         }
         return Stream.of(Map.entry(Role.SRC, src), Map.entry(Role.DST, dst))
                 .map(end -> {
@@ -63,6 +68,36 @@ final class IdKinds {
                     return new End(columns.of(end.getKey()), kind.kind.prefix, compared ? kind.seen : null);
                 })
                 .toList();
+    }
+
+    /** Giving both columns says so, unless their names say otherwise and may have been given only to choose them. */
+    private boolean saysOneKind(Kind src, Kind dst, Columns columns) {
+        if (options.src == null || options.dst == null) {
+            return false;
+        }
+        return (Sample.isNumber(options.src) && Sample.isNumber(options.dst))
+                || columns.free(_ -> true).isEmpty()
+                || !AccountNames.arePlainlyTwo(src.name, dst.name);
+    }
+
+    /** A table that links things of any type says in two more columns what each id is. */
+    private void refuseAnIdOfTwoTypes(Sample body, Columns columns) {
+        Map<String, String> types = new HashMap<>();
+        for (Role end : List.of(Role.SRC, Role.DST)) {
+            for (int column : columns.free(at -> AccountNames.isOfTheTypeOf(columns.nameOf(at), columns.nameOf(end)))) {
+                for (Sample.Line row : body.rows()) {
+                    String id = row.cell(columns.of(end));
+                    String type = row.cell(column);
+                    if (Stream.of(id, type).noneMatch(DoubtfulIds::isPlaceholder)
+                            && !types.computeIfAbsent(id, _ -> type).equalsIgnoreCase(type)) {
+                        throw new CommandFailure(("%s has two types, so %s may tell of two kinds of id. If it does, add"
+                                        + " --src-prefix and --dst-prefix, or convert the file so that each id starts with"
+                                        + " its type. If they are one kind, add %s")
+                                .formatted(Excerpts.quote(id), columns.describe(column), oneKindAdvice));
+                    }
+                }
+            }
+        }
     }
 
     private Kind kindOf(Role end, String prefix, String file, Layout layout, Columns columns) {

@@ -145,7 +145,8 @@ final class TimeColumn {
     }
 
     private String clockOf(Row row) {
-        String clock = Dates.withoutStandInDate(row.text(timeOfDay).strip());
+        String clock =
+                Dates.withColons(Dates.withoutStandInDate(row.text(timeOfDay).strip()));
         if (clock.isEmpty()) {
             throw new IllegalArgumentException("the time of day is missing");
         }

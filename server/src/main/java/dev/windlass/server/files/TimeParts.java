@@ -3,17 +3,26 @@ package dev.windlass.server.files;
 import dev.windlass.server.CommandFailure;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 
 /** Looks for more of a link's time in the other columns, so that all of it is used or the command stops. */
 final class TimeParts {
-    private static final Pattern NAME_OF_A_TIME = Pattern.compile(".*(time|ts|stamp|epoch|date|edat|edon)(utc|m?s)?");
+    private static final Pattern NAME_OF_A_TIME =
+            Pattern.compile(".*(time|ts|stamp|epoch|date|edat|edon)(utc|m?s)?|(time|ts|epoch|unix).*|.*ed");
     private static final Pattern NAME_OF_A_CLOCK =
-            Pattern.compile(".*(time|hour|hhmm|hhmmss|zeit|heure|hora)(ofday|utc)?");
+            Pattern.compile(".*(time|hour|hhmm|hhmmss|zeit|heure|hora)(ofday|utc|local)?|hr|hh");
     private static final Pattern NAME_OF_A_SPAN = Pattern.compile(".*(duration|elapsed|length|wait|delay|spent).*");
     private static final Pattern NAME_OF_A_ZONE =
-            Pattern.compile(".*(timezone|utcoffset|gmtoffset)(id|name)?|tz(offset)?");
+            Pattern.compile(".*(timezone|utcoffset|gmtoffset)(id|name|minutes|hours)?|tz(offset|name)?");
     private static final Pattern ZONE = Pattern.compile("[-+](0[0-9]|1[0-4]):?(00|30|45)|[ECMP][SD]T|[CEW]ES?T|[BIJ]ST"
             + "|(Africa|America|Asia|Australia|Europe|Pacific|US)/.*");
+    private static final Pattern NAME_WITH_A_ZONE = Pattern.compile("(?i).*[^a-z]([ECMP][SD]?T|[CEW]ES?T|[BIJ]ST)\\W*");
+
+    private static final Pattern YEAR = Pattern.compile("(19|20)[0-9]{2}");
+
+    /** Among fewer different numbers, it may be chance that none ends in 60 to 99. */
+    private static final int CONVINCING_ENDINGS = 12;
 
     private final Columns columns;
     private final Sample body;
@@ -33,18 +42,42 @@ final class TimeParts {
         }
         if (options.time == null) {
             refuseOtherTimes();
-            refuseAny(
-                    columns.free(column -> body.mostly(column, value -> value.matches("(?i)[AP]M"))),
-                    "AM or PM for the time. Convert the file so that they stand together, or choose with --time");
         }
+        refuseLooseParts();
         boolean local = !columns.holdsUnixTimes(time)
                 && body.mostly(time, value -> Dates.looksLikeAnyDate(value) && !Dates.hasZone(value))
                 && !body.mostly(columns.of(Role.TIME_OF_DAY), Dates::hasZone);
         if (local && options.zone == null) {
             refuseAny(
-                    columns.free(this::holdsZones),
+                    Stream.concat(
+                                    Stream.of(time, columns.of(Role.TIME_OF_DAY))
+                                            .filter(column -> NAME_WITH_A_ZONE
+                                                    .matcher(columns.nameOf(column))
+                                                    .matches()),
+                                    columns.free(this::holdsZones).stream())
+                            .toList(),
                     "the zone of the times. Convert the file so that each time has its offset, or add --zone Z if all"
                             + " are in one zone, such as UTC");
+        }
+    }
+
+    /** No option names these, so choosing the time's columns must not drop them. */
+    private void refuseLooseParts() {
+        int timeOfDay = columns.of(Role.TIME_OF_DAY);
+        List<String> clocks = body.values(timeOfDay == Columns.NONE ? time : timeOfDay).stream()
+                .map(Dates::clockOf)
+                .toList();
+        boolean halfDays = clocks.stream().allMatch(clock -> clock.matches("(0?[1-9]|1[0-2]):[0-9:.]+"));
+        if (halfDays || options.time == null) {
+            refuseAny(
+                    columns.free(column -> body.mostly(column, value -> value.matches("(?i)[AP]M"))),
+                    "AM or PM for the time. Convert the file so that they stand together"
+                            + (halfDays ? "" : ", or choose with --time"));
+        }
+        if (body.mostly(timeOfDay, value -> value.matches("[0-9]{1,2}"))) {
+            refuseAny(
+                    columns.free(column -> Role.plain(columns.nameOf(column)).matches(".*minute|min|mm")),
+                    "the minutes of the time. Convert the file so that they stand with the hour, as in 15:30");
         }
     }
 
@@ -83,7 +116,35 @@ final class TimeParts {
                 && body.mostly(column, Sample::hasDigit)
                 && !holdsMoments(column)
                 && !body.mostly(column, Dates::looksLikeDate);
-        return !NAME_OF_A_SPAN.matcher(name).matches() && (named || body.mostly(column, Dates::looksLikeTimeOfDay));
+        return !NAME_OF_A_SPAN.matcher(name).matches()
+                && (named || body.mostly(column, Dates::looksLikeTimeOfDay) || holdsBareClocks(column));
+    }
+
+    /** 153045, 1530 and 15.30 could be any numbers, unless many keep within a clock's limits or one has its zero. */
+    private boolean holdsBareClocks(int column) {
+        List<String> values = body.values(column).stream()
+                .map(value -> Dates.withColons(value).replace(":", ""))
+                .toList();
+        if (!values.stream().allMatch(Dates::looksLikeDigitsOfClock)
+                || values.stream()
+                        .allMatch(value ->
+                                value.length() < 3 || YEAR.matcher(value).matches())) {
+            return false;
+        }
+        String name = columns.nameOf(column);
+        int digits = values.stream().anyMatch(value -> value.length() > 4) ? 6 : 4;
+        List<String> clocks = values.stream()
+                .map(value -> StringUtils.leftPad(value, digits, '0'))
+                .toList();
+        long endings = clocks.stream()
+                .flatMap(clock -> Stream.of(clock.substring(2, 4), clock.substring(digits - 2)))
+                .distinct()
+                .count();
+        boolean padded =
+                digits == 6 && clocks.equals(values) && values.stream().anyMatch(value -> value.startsWith("0"));
+        return clocks.stream().allMatch(clock -> clock.matches("([01][0-9]|2[0-3])([0-5][0-9])+"))
+                && (padded || endings >= CONVINCING_ENDINGS)
+                && (name.isEmpty() || !(AccountNames.isOfRows(name) || AccountNames.isOfAnAttribute(name)));
     }
 
     /** A duration looks the same, so the column must be named as the date's time, or follow the date with no other name. */
@@ -135,7 +196,8 @@ final class TimeParts {
                 NAME_OF_A_ZONE.matcher(Role.plain(columns.nameOf(column))).matches();
         boolean follows = column == Math.max(time, columns.of(Role.TIME_OF_DAY)) + 1
                 && !AccountNames.isOfAnAttribute(columns.nameOf(column).replaceFirst("(?i)zone$", ""));
-        return (named || (follows && body.mostly(column, ZONE.asMatchPredicate())))
+        boolean plain = body.mostly(column, value -> ZONE.matcher(value).matches() && value.matches(".*[/:].*"));
+        return (named || plain || (follows && body.mostly(column, ZONE.asMatchPredicate())))
                 && !body.values(column).stream().allMatch(zone -> zone.matches("(Etc/)?UTC|GMT|Z|[-+]?[0:]+"));
     }
 

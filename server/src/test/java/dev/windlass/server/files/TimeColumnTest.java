@@ -180,6 +180,13 @@ class TimeColumnTest {
             src,dst,time,timezone;1,2,2024-03-15 16:30,Europe/Berlin       | --zone        | --zone Europe/Berlin
             1 2 2024-03-15 05:30:00 -1000                                  | --zone        | --zone=-10:00
             src,dst,time,kind;1,2,202403151530,                            | --date-order  | --date-order ymd
+            1,2,2024-03-15,153000;2,1,2024-03-15,093000                    | --time-of-day | --time-of-day 4
+            src,dst,date,hr;1,2,2024-03-15,1530                            | --time-of-day | --time-of-day hr
+            src,dst,date,Time (GMT);1,2,2024-03-15,15:30:00 GMT            | --time-of-day | --time-of-day 4
+            src,dst,registered,ts_event;1,2,2019-01-04,1710516600          | 'ts_event'    | --time ts_event
+            src,dst,time,amount,zone;1,2,2024-03-15 16:30,5,Europe/Berlin  | --zone        | --zone Europe/Berlin
+            src,dst,Time (EDT);1,2,2024-03-15 11:30                        | --zone        | --zone America/New_York
+            src,dst,time;1,2,2403151530                                    | --date-order  | --date-order ymd
             src,dst,time;1,2,24.03.15 15:30;3,4,24.03.16 15:30             | --date-order  | --date-order ymd
             """)
     void aTimeThatMayHaveMorePartsStopsUntilAnOptionSettlesIt(String lines, String cause, String options)
@@ -192,9 +199,50 @@ class TimeColumnTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"15%02d", "15%02d00", "15.%02d", "15.%02d.00", "15h%02d"})
+    void aTimeOfDayIsKnownByItsValuesUnderAnyName(String clock) throws IOException {
+        String text = besideADate(clock, 30);
+
+        assertThatThrownBy(() -> Reading.timed(text)).hasMessageContaining("--time-of-day");
+        assertThat(Reading.timed(text, "--time-of-day", "klo").links()).first().isEqualTo("1|2|1710516600000|");
+        // Numbers that go past 59 are no minutes.
+        assertThat(Reading.timed(besideADate(clock, 50)).links()).hasSize(20);
+    }
+
+    @Test
+    void yearsAreNoTimesOfDay() throws IOException {
+        assertThat(Reading.timed(besideADate("20%02d", 0)).links()).hasSize(20);
+    }
+
+    private static String besideADate(String clock, int firstMinute) {
+        StringBuilder text = new StringBuilder("src,dst,date,klo\n");
+        for (int minute = firstMinute; minute < firstMinute + 20; minute++) {
+            text.append("1,2,2024-03-15,").append(clock.formatted(minute)).append('\n');
+        }
+        return text.toString();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            src,dst,date,hour,minute;1,2,2024-03-15,15,30 | --time-of-day hour             | 'minute'
+            src,dst,date,time,half;1,2,2024-03-15,3:30,PM | --time date --time-of-day time | 'half'
+            src,dst,time,half;1,2,2024-03-15 03:30,PM     | --time time                    | 'half'
+            """)
+    void anOptionDoesNotDropThePartsThatItCannotName(String lines, String options, String part) {
+        assertThatThrownBy(() -> Reading.timed(lines.replace(';', '\n'), options.split(" ", -1)))
+                .hasMessageContainingAll(part, "Convert the file");
+    }
+
+    @Test
+    void twelveDigitsAfterAZeroStillNeedAnOption() {
+        assertThatThrownBy(() -> Reading.timed("from,to,time\n1,2,0\n1,2,202401311334"))
+                .hasMessageContainingAll("'202401311334'", "--time-unit s", "--date-order");
+    }
+
+    @ParameterizedTest
     @CsvSource({"2024031500, ymd", "240315, ymd", "15032024, dmy", "03152024, mdy", "20240315000000000, ymd"})
     void digitsThatCouldBeADateOrACountNeedAnOption(String digits, String order) throws IOException {
-        assertThatThrownBy(() -> times(List.of(digits))).hasMessageContaining("--date-order", "--time-unit");
+        assertThatThrownBy(() -> times(List.of(digits))).hasMessageContainingAll("--date-order", "--time-unit");
         assertThat(times(List.of(digits), "--date-order", order)).containsExactly(millis("2024-03-15T00:00:00Z"));
     }
 

@@ -73,6 +73,10 @@ class TwoReadingsTest {
             sender,receiver,account,counterparty/A Lee,B Wu,1,2 | --src and --dst | --src 3 --dst 4        | 1-2
             customer_id,card_hash,ip/c1,h1,10.0.0.1 | 'card_hash'            | --src 1 --dst 2             | c1-h1
             account,amount,time/1,50,0/2,70,0  | --src and --dst             | --src 1 --dst 2             | 1-50 2-70
+            DE,FR,11,12/FR,DE,12,13/DE,DE,13,11 | --src and --dst            | --src 3 --dst 4             | 11-12 12-13 13-11
+            sender,receiver,dr,cr/B1,B2,11,12/B2,B1,12,13/B1,B1,13,11 | 'dr' or 'cr' | --src 3 --dst 4    | 11-12 12-13 13-11
+            src,dst,src_type,dst_type/1,2,user,card/2,3,user,card | two kinds of id | --dst-prefix c      | 1-c2 2-c3
+            from_id,from_type,to_id,to_type/1,new,2,new/3,new,2,old | two kinds of id | --src 1 --dst 3   | 1-2 3-2
             T1,11,0.5,12/T2,13,0.5,14          | --src and --dst             | --src 2 --dst 4             | 11-12 13-14
             T1,11,4045550123/T2,12,4045550124  | --src and --dst             | --src 2 --dst 3             | 11-4045550123 12-4045550124
             c1 c2 {'w': 1, 'k': 2}/c2 c3 {'w': 1, 'k': 2} | --separator space | --separator space          | c1-c2 c2-c3
@@ -136,16 +140,34 @@ class TwoReadingsTest {
             txn_id,from,to,amount,memo/t1,1,2,5,rent/t2,2,3,7,car | 1-2 2-3
             payer,payee,payer_country,payee_country/1,2,DE,US/2,3,US,DE | 1-2 2-3
             sender,receiver,device_id,ip/1,2,d1,10.0.0.1 | 1-2
+            account,device,__index_level_0__/c1,d1,17/c2,d2,40 | c1-d1 c2-d2
             customer_id,device_id,browser/c1,d1,edge/c2,d2,edge | c1-d1 c2-d2
             user1,user2,from,to/1,2,2024-01-01,2024-02-01 | 1-2
             ref,src,dst/a,1,2/# a note, with, commas | 1-2
             src,dst,memo/1,2,"Flat 1/Mill Lane, Leeds, UK" | 1-2
+            from,to,nonce,gas/a1,a2,21,22/a2,a3,22,21/a4,a5,23,24 | a1-a2 a2-a3 a4-a5
+            src,dst,src_type,dst_type/1,2,person,firm/2,3,firm,firm | 1-2 2-3
             0,1/1,2/2,3                        | 0-1 1-2 2-3
             src,dst/1,2/3,4/5,6/7,cash         | 1-2 3-4 5-6 7-cash
             ann,bob,card/bob,cy,wire           | ann-bob bob-cy
             """)
     void oneReadingNeedsNoOption(String lines, String links) throws IOException {
         assertThat(Reading.of(lines.replace('/', '\n')).pairs()).isEqualTo(links);
+    }
+
+    @Test
+    void choosingColumnsByNameDoesNotSayThatCustomersAreDevices() throws IOException {
+        String text = "customer_id,device_id,session\n1,2,s1\n2,3,s2";
+
+        assertThatThrownBy(() -> Reading.of(text, "--src=customer_id", "--dst=device_id"))
+                .hasMessageContainingAll("two kinds of id", "--src 1 --dst 2");
+        assertThat(Reading.of(text, "--src=customer_id", "--dst=device_id", "--dst-prefix=d")
+                        .pairs())
+                .isEqualTo("1-d2 2-d3");
+        assertThat(Reading.of(text, "--src=1", "--dst=2").pairs()).isEqualTo("1-2 2-3");
+        assertThat(Reading.of(text.replace("device_id", "payee"), "--src=customer_id", "--dst=payee")
+                        .pairs())
+                .isEqualTo("1-2 2-3");
     }
 
     @Test
