@@ -156,7 +156,20 @@ final class LedgerClient implements AutoCloseable {
         long count = Math.min(nextFragment == null ? end : Math.min(end, nextFragment), first + BATCH_ENTRIES) - first;
         return readBatch(ledger, first, (int) count, Math.clamp(maxBytes, 1, BATCH_BYTES))
                 .thenApply(LedgerClient::copyAndFree)
-                .exceptionallyCompose(failure -> soleCopies.explainRead(ledger.getLedgerMetadata(), first, failure));
+                .exceptionallyCompose(failure -> explainRead(ledger.getLedgerMetadata(), first, failure));
+    }
+
+    /** BookKeeper would call the answer of an empty or old disk a wrong password. */
+    private <T> CompletableFuture<T> explainRead(LedgerMetadata ledger, long entryId, Throwable failure) {
+        if (Survey.Answer.of(BKException.getExceptionCode(failure)) != Survey.Answer.FORGOTTEN) {
+            return soleCopies.explainRead(ledger, entryId, failure);
+        }
+        List<Integer> nodes =
+                Peers.nodesOf(ledger.getEnsembleAt(entryId)).stream().sorted().toList();
+        return CompletableFuture.failedFuture(
+                new IOException(("Ledger %d cannot be read from nodes %s, of which some or all have empty or old disks."
+                                + " Start any that are down, and put back the disks that they last ran on")
+                        .formatted(ledger.getLedgerId(), nodes)));
     }
 
     /** Copies confirmed entries, from {@code first} up to {@code end}, to one bookie. It waits until they are synced. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -99,8 +100,16 @@ class BadDiskTest {
         assertThatThrownBy(cluster.node(2).seal(ledgers.getFirst())::join).hasMessageContaining("cannot be sealed");
         assertThat(cluster.node(2).copies()).isEqualTo(Copies.REPAIRING);
         cluster.start(1);
-        // This succeeds only if the disk does not know that it is old.
-        cluster.node(2).seal(ledgers.getFirst()).exceptionally(_ -> null).join();
+        for (long ledgerId : ledgers) {
+            CompletableFuture<Ledgers.Reader> sealed = cluster.node(2).seal(ledgerId);
+            if (empty) {
+                assertThatThrownBy(sealed::join)
+                        .hasMessageContainingAll("node 2 has an empty or old disk", "node 0 does not answer");
+            } else if (sealed.exceptionally(_ -> null).join() != null) {
+                // A disk that is only a moment old does not know it, and may help to seal.
+                assertHolds(sealed.join(), 12);
+            }
+        }
         cluster.start(0);
         ledgers.forEach(ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 12));
 

@@ -110,6 +110,27 @@ class ForgetfulDisksTest {
     }
 
     @Test
+    void aReadThatFindsOnlyEmptyDisksNamesThemAndTheRemedy() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            long ledgerId = cluster.writeAndClose(10);
+            cluster.stop(0, 1, 2);
+            for (int node = 0; node < 3; node++) {
+                cluster.wipe(node);
+            }
+            cluster.startAll();
+
+            Ledgers.Reader reader = cluster.node(0).seal(ledgerId).join();
+
+            TestCluster.await(
+                    "a failure that names the disks",
+                    () -> reader.read(0, 10)
+                            .handle((_, failure) -> String.valueOf(failure))
+                            .join()
+                            .matches(".*nodes \\[0, 1, 2].*empty or old disks.*put back.*"));
+        }
+    }
+
+    @Test
     void oneEmptyDiskOfTwoIsRefilled() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 2).startAll()) {
             long ledgerId = write(cluster.node(0), 10).id();
