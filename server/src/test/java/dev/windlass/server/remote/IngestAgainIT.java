@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.windlass.server.CommandRun;
 import dev.windlass.server.support.Launch;
@@ -41,6 +42,25 @@ class IngestAgainIT {
             assertThat(third.out()).isEqualTo(again.out()).contains("3 accepted, 1 refused");
             assertThat(run(cluster, "links").out().lines().skip(1))
                     .containsExactlyInAnyOrder("b,ip:104.1,0,", "c,ip:192.1,0,", "d,e,0,");
+        }
+    }
+
+    /** This is expected to fail, which JUnit reports as skipped: see journal/denied-though-added.md. */
+    @Test
+    void aLinkThatASecondRunAddedIsNotCalledDeniedByAThird() throws IOException {
+        String file = write("a.csv", "src,dst,time\nann,bob,0\nhub,cy,0\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            for (String change : new String[] {"--add", "--remove"}) {
+                run(cluster, "deny-list", change, "hub");
+                run(cluster, "ingest", file, "--keep-open");
+            }
+            run(cluster, "deny-list", "--add", "hub");
+
+            String counts = run(cluster, "ingest", file).out();
+
+            assertThat(run(cluster, "links").out().lines().skip(1))
+                    .containsExactlyInAnyOrder("ann,bob,0,", "hub,cy,0,");
+            assumeTrue(counts.contains("2 accepted"), "Known to fail: " + counts);
         }
     }
 
