@@ -1,5 +1,7 @@
 package dev.windlass.checker.faults;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.windlass.checker.record.Clock;
 import dev.windlass.client.Login;
 import java.io.IOException;
@@ -189,6 +191,21 @@ public final class LocalCluster implements AutoCloseable {
         programs.add(new Program(command, name));
         processes.add(launch(programs.size() - 1));
         return processes.size() - 1;
+    }
+
+    /** Waits until a program that was started beside the cluster has logged some text. */
+    void awaitLogged(String name, String text) throws IOException, InterruptedException {
+        Path log = logs.resolve(name + ".log");
+        boolean logged = Clock.await(START_LIMIT, () -> {
+            try {
+                return Files.readString(log, ISO_8859_1).contains(text);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        if (!logged) {
+            throw new IOException(name + " did not start: see " + logs);
+        }
     }
 
     void runToEnd(List<String> command, String name) throws IOException, InterruptedException {

@@ -56,11 +56,17 @@ public final class LocalKafka {
         return brokers;
     }
 
-    /** Starts the sources, once the topic exists, and returns their numbers among the cluster's processes. */
-    public List<Integer> startSources() throws IOException {
+    /**
+     * Starts the sources, once the topic exists, and returns their numbers among the cluster's processes. It waits until they
+     * read, because nothing holds a window open for a group that has never run.
+     */
+    public List<Integer> startSources() throws IOException, InterruptedException {
         List<Integer> sources = new ArrayList<>();
         for (int i = 0; i < SOURCES; i++) {
             sources.add(cluster.startBeside(source, "source-" + i));
+        }
+        for (int i = 0; i < SOURCES; i++) {
+            cluster.awaitLogged("source-" + i, "This source reads");
         }
         return sources;
     }
