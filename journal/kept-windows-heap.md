@@ -24,7 +24,8 @@ extent that ends in an unpublished window would be left out, and a later trim of
 Images have version 12. Those of version 11 are still read, and their marks are packed as they are loaded.
 
 **Tests.** `LargeStateTest.aDayOfSecondsIsKeptOnTheDisk`, `LargeStateTest.marksAnswerAlikeWhereverTheyAreKept`, `InputIndexTest`,
-`StateImageTest.aLongHistoryReadsTheSameAfterReopening`.
+`StateImageTest.aLongHistoryReadsTheSameAfterReopening`. None of them noticed when the bound on a replay's records, or an image's extra extent,
+was taken out. `LongHistoryTest` does.
 
 **Cost.** Only with many kept windows. Opening an old window may read about 1 kB more from the disk for each table. Exporting one window's
 links reads up to a 256th of the kept input, and input stays on the disk for up to a 256th longer.

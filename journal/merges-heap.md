@@ -15,5 +15,6 @@ The review suggested paging by position in the log. That needs no bits, but chan
 releases, and walks a chain for each entry to learn whether it is the first.
 
 **Test.** `LargeStateTest.pagesOfChangedRowsTakeLessHeapTogetherThanAHashOfThemAll`. `VersionedTableTest` checks the pages.
+Those still passed when the export or the backup asked for the whole list again, so `WindowMergesTest` and `BackupPageTest` were added.
 
 **Cost.** The first page still reads the window's whole undo log once.

@@ -18,7 +18,7 @@ the changes to the state and their encoded copies were unknown to it.
   needed, the window fails with the message that it had before. A loop within its own part of the account goes on to 92%, so that calls cannot stop it.
 - A loop's state is dropped at its finish, before its changes are copied.
 - Input that waits in scratch space, as after a restart with less memory, is read back only after a check for room.
-- Large cuts and changes are encoded one partition at a time, each after a check for room.
+- Large cuts and changes are encoded one partition at a time, and [through the guard](guard-fails-a-window-that-fits.md).
 
 **What I weighed and left.** Counting each allocation in the account is exact for growth, but nothing says when a temporary batch dies, so
 a job that makes one for each parcel would have failed for garbage. Weak references would say so, but make the account depend on the collector, and the

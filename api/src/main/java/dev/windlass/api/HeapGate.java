@@ -26,6 +26,14 @@ public interface HeapGate {
         return make((long) length * Integer.BYTES, () -> new int[length]);
     }
 
+    static long[] newLongs(int length) {
+        return make((long) length * Long.BYTES, () -> new long[length]);
+    }
+
+    static byte[] newBytes(int length) {
+        return make(length, () -> new byte[length]);
+    }
+
     static int[] copyOf(int[] array, int length) {
         return make((long) length * Integer.BYTES, () -> Arrays.copyOf(array, length));
     }

@@ -86,21 +86,21 @@ final class PackedRows implements RowView {
         Varints.write(rows.size(), out);
         out.put((byte)
                 ((rows.hasBytes() ? HAS_BYTES : 0) | (hasKinds ? HAS_KINDS : 0) | (hasTextKeys ? HAS_TEXT_KEYS : 0)));
-        long[] values = new long[rows.size()];
+        long[] values = HeapGate.newLongs(rows.size());
         if (rows.hasBytes()) {
             Arrays.setAll(values, rows::bytesLength);
             PackedColumn.write(values, rows.size(), out);
             out.put(rows.bytes(), 0, rows.bytesOffset(rows.size()));
         }
         if (!hasKinds) {
-            int[] all = new int[rows.size()];
+            int[] all = HeapGate.newInts(rows.size());
             Arrays.setAll(all, row -> row);
             writeFields(rows, all, all.length, hasTextKeys, values, out);
             return;
         }
         Arrays.setAll(values, row -> kindOf(rows, row));
         PackedColumn.write(values, rows.size(), out);
-        int[] chosen = new int[rows.size() + 1];
+        int[] chosen = HeapGate.newInts(rows.size() + 1);
         for (int kind = 0; kind < KINDS; kind++) {
             writeFields(rows, chosen, choose(rows, kind, chosen), hasTextKeys, values, out);
         }

@@ -258,7 +258,8 @@ public final class Rows implements RowView {
 
     /** Returns what {@link #writePackedTo} writes in little-endian order, from the start of a new array up to the buffer's limit. */
     public ByteBuffer packed() {
-        ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(maxPackedBytes())).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer out = ByteBuffer.wrap(HeapGate.newBytes(Math.toIntExact(maxPackedBytes())))
+                .order(ByteOrder.LITTLE_ENDIAN);
         writePackedTo(out);
         return out.flip();
     }

@@ -5,7 +5,9 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,6 +58,13 @@ public final class LoopMemory implements AutoCloseable {
         if (refusal != null) {
             throw refusal;
         }
+    }
+
+    /** Like {@link #run}, for code with a result. */
+    public <T> T call(long window, Supplier<T> code) {
+        List<T> result = new ArrayList<>(1);
+        run(window, () -> result.add(code.get()));
+        return result.getFirst();
     }
 
     /** Fails the window unless the heap has room for that many more bytes. For compute threads. */

@@ -126,9 +126,7 @@ public final class WindowLoop {
 
     /** Returns about how large the largest part of a share's cut is. For compute threads. */
     public long largestPartBytes(Share share) {
-        long[] bytes = {0};
-        limits.memory().run(window, () -> bytes[0] = share.loop().largestPartBytes(share.state()));
-        return bytes[0];
+        return limits.memory().call(window, () -> share.loop().largestPartBytes(share.state()));
     }
 
     /** Returns a share's cut. The parts must be fetched and written before the next superstep. For compute threads. */

@@ -2,6 +2,7 @@ package dev.windlass.engine.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.api.HeapGate;
 import dev.windlass.api.Rows;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -84,9 +85,17 @@ final class Blobs {
 
     /** Measuring them would be most of the work of packing them, so they are packed at once. */
     private static final class PackedRows extends RowsCodec {
+        /** A buffer has room for rows that do not pack at all, and all of a record's wait until it is written. */
+        private static final int MAX_SPARE_BYTES = 1 << 20;
+
         @Override
         long measureContent(Object value, Output out) {
             ByteBuffer packed = ((Rows) value).packed();
+            if (packed.capacity() - packed.limit() > MAX_SPARE_BYTES) {
+                packed = ByteBuffer.wrap(HeapGate.newBytes(packed.limit()))
+                        .put(packed)
+                        .flip();
+            }
             out.encodedParts().add(packed);
             return packed.remaining();
         }

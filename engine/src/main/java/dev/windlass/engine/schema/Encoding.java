@@ -1,5 +1,6 @@
 package dev.windlass.engine.schema;
 
+import dev.windlass.api.HeapGate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -22,7 +23,7 @@ public final class Encoding {
 
     /** Returns the bytes, after {@code offset} others that are left for the caller. */
     public byte[] toBytes(int offset) {
-        byte[] bytes = new byte[Math.toIntExact(offset + size)];
+        byte[] bytes = HeapGate.newBytes(Math.toIntExact(offset + size));
         out.open(bytes, offset);
         try {
             codec.writeContent(value, out);

@@ -92,7 +92,6 @@ final class BatchRun {
         }
         exchange.requireWholeMail();
         encodings.forEach(
-                batch.lastWindow(),
                 places(),
                 place -> changesByPartition.get(place).stream()
                         .mapToLong(WindowChanges::bytes)
@@ -221,7 +220,7 @@ final class BatchRun {
     private void sync(int place) {
         PassInput input = passes[place].input();
         boolean marked = node.catalog().job().isIncremental() && input.records() > 0;
-        log(place).sync(batch, changesByPartition.get(place), marked ? input.end() : null);
+        log(place).sync(batch, changesByPartition.get(place), marked ? input.end() : null, encodings);
         changesByPartition.get(place).clear();
         if (marked) {
             preparer(place).release(input.end());

@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.loop.Tally;
@@ -121,15 +122,19 @@ final class Cutter {
             node.fibers()
                     .compute(1, () -> logs.keySet().forEach(share -> bytes.put(share, loop.largestPartBytes(share))));
         }
-        encodings.forEach(window, logs.entrySet(), entry -> bytes.getOrDefault(entry.getKey(), 0L), entry -> {
+        encodings.forEach(logs.entrySet(), entry -> bytes.getOrDefault(entry.getKey(), 0L), entry -> {
             List<Supplier<CutPart>> parts = node.fibers().compute(() -> loop.save(entry.getKey()));
             node.fibers()
                     .retry(
                             () -> {
-                                entry.getValue().saveCut(cut, parts, lineage);
+                                entry.getValue().saveCut(cut, parts, lineage, encodings);
                                 return cut;
                             },
-                            _ -> {});
+                            failure -> {
+                                if (failure.reason() == EngineException.Reason.JOB_FAILED) {
+                                    throw failure;
+                                }
+                            });
         });
         unrecorded =
                 new CoordinatorCalls.RecordCut(cut, pass, node.catalog().job().build(), usedCache);

@@ -4,6 +4,7 @@ import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.Collection;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** Has a node's partitions store something of a loop, without filling the heap with the encoded copies. */
@@ -15,16 +16,17 @@ record Encodings(NodeContext node, LoopMemory memory) {
     private static final int HEAP_PER_BYTE_AT_ONCE = 10;
 
     /** {@code bytesOf} is the most that one item encodes at a time. */
-    <T> void forEach(long window, Collection<T> items, ToLongFunction<T> bytesOf, Consumer<T> store) {
+    <T> void forEach(Collection<T> items, ToLongFunction<T> bytesOf, Consumer<T> store) {
         long allBytes = COPIES * items.stream().mapToLong(bytesOf).sum();
         if (node.memory().guard().isEmpty() || allBytes <= node.memory().heapBytes() / HEAP_PER_BYTE_AT_ONCE) {
             node.fibers().forEach(items, store);
-            return;
+        } else {
+            items.forEach(store);
         }
-        for (T item : items) {
-            long bytes = COPIES * bytesOf.applyAsLong(item);
-            node.fibers().compute(1, () -> memory.requireRoom(window, bytes));
-            store.accept(item);
-        }
+    }
+
+    /** Encodes on a compute thread, and fails the window if the heap has no room. Only packing tells how much that takes. */
+    <T> T encode(long window, Supplier<T> encoder) {
+        return node.fibers().compute(() -> memory.call(window, encoder));
     }
 }

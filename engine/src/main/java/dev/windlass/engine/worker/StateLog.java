@@ -182,13 +182,13 @@ final class StateLog {
     }
 
     /** Makes a batch durable: its changes, and where in the input it stopped if a later pass may have to know. */
-    void sync(Batch batch, List<WindowChanges> windows, @Nullable InputMark taken) {
+    void sync(Batch batch, List<WindowChanges> windows, @Nullable InputMark taken, Encodings encodings) {
         List<WindowChanges> changed =
                 windows.stream().filter(changes -> !changes.isEmpty()).toList();
         boolean mayEndWithDropped = !lastAppend.isDone() || copy.endsAfter(lastPass);
         if (!changed.isEmpty() || taken != null || mayEndWithDropped) {
             StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken, copy.journalBytes());
-            byte[] bytes = node.fibers().compute(() -> StateRecord.FORMAT.encode(record));
+            byte[] bytes = encodings.encode(batch.lastWindow(), () -> StateRecord.FORMAT.encode(record));
             copy.marks().add(record);
             append(record, bytes);
             node.fibers().await(lastAppend);
@@ -207,12 +207,16 @@ final class StateLog {
     }
 
     /** Stores a cut, and drops all others but those in {@code lineage}. The loop waits, so {@link #tidy} deletes them. */
-    void saveCut(Attachment.Cut cut, List<Supplier<CutPart>> parts, Collection<Attachment.Cut> lineage) {
+    void saveCut(
+            Attachment.Cut cut,
+            List<Supplier<CutPart>> parts,
+            Collection<Attachment.Cut> lineage,
+            Encodings encodings) {
         journal.attach(
                 writer -> {
                     Iterator<Supplier<CutPart>> rest = parts.iterator();
                     while (rest.hasNext()) {
-                        node.fibers().compute(() -> encodeSome(rest)).forEach(writer::append);
+                        encodings.encode(cut.window(), () -> encodeSome(rest)).forEach(writer::append);
                     }
                     return cut;
                 },

@@ -80,6 +80,43 @@ class FullHeapIT {
         }
     }
 
+    /** The heap has 132 MiB. These changes fit twice, as they must while they are packed, but not three times. */
+    @Test
+    void changesArePublishedAsLongAsTheirEncodingFits() throws IOException {
+        try (RunningCluster cluster = createWide("tables=1")) {
+            TutorialIT.send(cluster, "fits", Caller.CSV, "time,mebibytes\n0,33");
+            assertPublishesFirstWindow(cluster);
+
+            TutorialIT.send(cluster, "too-large", Caller.CSV, "time,mebibytes\n60000,58");
+
+            assertFailsForHeap(cluster, 1);
+        }
+    }
+
+    /** These fit only once, so each table's buffer must be freed before the next is packed. */
+    @Test
+    void theChangesOfSeveralTablesNeedRoomToPackOnlyOne() throws IOException {
+        try (RunningCluster cluster = createWide("tables=5")) {
+            TutorialIT.send(cluster, "fits", Caller.CSV, "time,mebibytes\n0,10");
+
+            assertPublishesFirstWindow(cluster);
+        }
+    }
+
+    @Test
+    void aCutThatDoesNotFitFailsItsWindow() throws IOException {
+        try (RunningCluster cluster = createWide("endless=true")) {
+            TutorialIT.send(cluster, "too-large", Caller.CSV, "time,mebibytes\n0,58");
+
+            assertFailsForHeap(cluster, 0);
+        }
+    }
+
+    private RunningCluster createWide(String parameter) throws IOException {
+        String jar = FaultyJob.writeJar(directory, WideJob.class).toString();
+        return create("--partitions", "1", "--job", WideJob.class.getName(), "--jar", jar, "--param", parameter);
+    }
+
     private static void sendRandomLinks(RunningCluster cluster, int batches) {
         SplittableRandom random = new SplittableRandom(1);
         for (int batch = 0; batch < batches; batch++) {
@@ -95,6 +132,15 @@ class FullHeapIT {
         String[] all = Stream.concat(Stream.of("--clock", "manual", "--memory", "500m"), Stream.of(options))
                 .toArray(String[]::new);
         return RunningCluster.createWith(USUAL_HEAP, directory, 1, all);
+    }
+
+    private static void assertPublishesFirstWindow(RunningCluster cluster) {
+        cluster.ask(0, node -> node.watermark(60_000)).text();
+        RunningCluster.await(
+                "an outcome",
+                () -> failureOf(cluster).contains("Window")
+                        || cluster.node(0).get("/v1/windows/0").status() == 200);
+        assertThat(failureOf(cluster)).doesNotContain("Window");
     }
 
     private static void assertFailsForHeap(RunningCluster cluster, long window) throws IOException {

@@ -1,0 +1,55 @@
+package dev.windlass.server.jobs;
+
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Job;
+import dev.windlass.api.Loop;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Stream;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Adds rows that pack into nearly nothing, to each of its {@code tables}. With the parameter {@code endless}, its loop then runs for ever, and so is cut. */
+public final class WideJob implements Job {
+    private static final int WIDTH = 32;
+    private static final int ROWS_PER_MEBIBYTE = (1 << 20) / (WIDTH * Long.BYTES);
+
+    public record Order(long mebibytes) {}
+
+    @Override
+    public void define(Dataflow flow) {
+        boolean endless = flow.parameter("endless", Boolean::parseBoolean).orElse(false);
+        List<TableSpec> tables = IntStream.range(
+                        0, flow.parameter("tables", Integer::parseInt).orElse(1))
+                .mapToObj(number -> new TableSpec("wide-" + number, WIDTH))
+                .toList();
+        tables.forEach(flow::declare);
+        Stream<Order> orders = flow.source(Order.class);
+        orders.window().iterate(_ -> new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                for (Rows batch : step.input()) {
+                    long rows = orders.format().read(batch, 0).mebibytes() * ROWS_PER_MEBIBYTE;
+                    for (TableSpec spec : tables) {
+                        Table table = step.table(spec);
+                        LongStream.range(0, rows).forEach(_ -> table.insert(table.size()));
+                    }
+                }
+                step(step);
+            }
+
+            @Override
+            public void step(Superstep step) {
+                if (endless) {
+                    LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+                    step.voteToContinue();
+                }
+            }
+        });
+    }
+}
