@@ -10,5 +10,13 @@
   </parent>
 
   <artifactId>windlass-ports</artifactId>
-  <description>Free ports for the tests of the other modules. It is no part of a release.</description>
+  <description>Free ports and the mark of a known bug, for the tests of the other modules. It is no part of a release.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -8,6 +8,7 @@ import dev.windlass.cluster.NodeList;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,9 +84,22 @@ class StepsTest {
         assertThat(obstacle(adding, Map.of(2, NodeState.DOWN))).contains("node 2, which is not up");
     }
 
+    @Test
+    @KnownBug(fails = "which has a full disk")
+    void oneFullDiskDoesNotKeepADeadNodeFromBeingReplaced() {
+        NodeList replacing = Steps.replace(listOf(7), 2, SPARE);
+
+        assertThat(obstacle(replacing, Map.of(2, NodeState.DOWN, 6, NodeState.EXCLUDED), "has a full disk"))
+                .isEmpty();
+    }
+
     private static Optional<String> obstacle(NodeList list, Map<Integer, NodeState> notUp) {
+        return obstacle(list, notUp, "is not up");
+    }
+
+    private static Optional<String> obstacle(NodeList list, Map<Integer, NodeState> notUp, String detail) {
         List<ClusterStatus.NodeStatus> nodes = IntStream.range(0, list.size())
-                .mapToObj(id -> new ClusterStatus.NodeStatus(id, notUp.getOrDefault(id, NodeState.UP), 1, "is not up"))
+                .mapToObj(id -> new ClusterStatus.NodeStatus(id, notUp.getOrDefault(id, NodeState.UP), 1, detail))
                 .toList();
         return new Readiness(
                         list,

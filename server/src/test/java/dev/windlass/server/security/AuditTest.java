@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Guard.Arrival;
 import dev.windlass.server.http.Guard.Visit;
+import dev.windlass.server.http.Problem;
 import dev.windlass.server.security.AuditLog.Kind;
 import dev.windlass.server.support.Caller;
 import java.io.File;
@@ -150,6 +152,29 @@ class AuditTest {
                         .filter(line -> line.has("body") && !line.get("status").isNull())
                         .map(line -> line.get("body").asString()))
                 .containsExactlyElementsOf(bodies);
+    }
+
+    /** Refusing the flood would be right too. */
+    @Test
+    @KnownBug(fails = "the targets in the log of reads")
+    void aTokenCannotPushItsEarlierReadOutOfTheLog() throws IOException, InterruptedException {
+        admit(Access.READ, "/v1/accounts/7").beforeSending();
+        Random random = new Random(1);
+        try {
+            for (int call = 0; call < 200; call++) {
+                admit(Access.READ, "/v1/lookup?" + random.longs(150).boxed().toList())
+                        .beforeSending();
+                tidy();
+            }
+        } catch (Problem refusal) {
+            assertThat(refusal.status()).isIn(429, 503);
+        }
+
+        assertThat(linesOf("read").stream()
+                        .map(line -> line.get("target").asString().split("\\?", -1)[0])
+                        .distinct())
+                .as("the targets in the log of reads")
+                .contains("/v1/accounts/7");
     }
 
     @Test

@@ -44,6 +44,7 @@ class LargeClusterTest {
             assertThat(s.clients.status().nodes())
                     .filteredOn(node -> node.partitions() == 0)
                     .extracting(ClusterStatus.NodeStatus::id)
+                    .as("the nodes without work")
                     .containsExactly(0, 1, 2, 3, 4);
         });
     }

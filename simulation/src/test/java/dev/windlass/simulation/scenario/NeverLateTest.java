@@ -413,6 +413,7 @@ class NeverLateTest {
             // Its return is seen up to a round later.
             int untilItIsBack = awayMillis - beforeDueMillis + 250 + DETOUR_MILLIS;
             assertThat(lagMillis())
+                    .as("the lag behind stragglers")
                     .isLessThan(Math.max(10_000, Math.min(untilTheyEnd, untilItIsBack) + PUBLISH_MILLIS));
             stragglers.join();
         });

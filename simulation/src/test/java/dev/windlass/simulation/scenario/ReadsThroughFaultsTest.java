@@ -7,6 +7,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.world.NodeProcess;
@@ -105,6 +106,42 @@ class ReadsThroughFaultsTest {
             assertThat(s.clients.reader().shown()).isEqualTo(nextWindow);
             finish(s, CompletableFuture.completedFuture(null));
         });
+    }
+
+    /** The failure comes a little later in each run, so that it meets every stage of the commit. The coordinator lives on. */
+    @Test
+    @KnownBug(fails = "the read of node")
+    void whenTheMetadatasLeaderFailsDuringACommit() {
+        for (int run = 0; run < 100; run++) {
+            long delayMicros = run % 20 * 100L;
+            Scenario s = scenario(run);
+            s.run(() -> {
+                warmUp(s);
+                int coordinator = nodeOf(s, Victim.COORDINATOR);
+                int victim = nodeOf(s, Victim.METADATA_LEADER);
+                if (victim == coordinator) {
+                    return;
+                }
+                s.world.start(() -> keepReading(s, victim));
+                s.submit(nextWindow, 50);
+                s.world.start(() -> s.close(nextWindow));
+                boolean[] logging = {false};
+                s.meter().set((operation, process) -> {
+                    logging[0] |= operation == Operation.LEDGER_APPEND;
+                    if (logging[0] && operation == Operation.METADATA_WRITE && process.node() == coordinator) {
+                        s.world.after(delayMicros, () -> strike(s, victim, Harm.POWER_CUT));
+                        return true;
+                    }
+                    return false;
+                });
+
+                s.world.sleep(SETTLE_MILLIS);
+                finish(s, CompletableFuture.completedFuture(null));
+            });
+            reads.clear();
+            nextWindow = 0;
+            done = false;
+        }
     }
 
     /** Lookups that were under way through the pause must not teach their node that lookups take seconds. */

@@ -87,7 +87,11 @@ class SlowPartTest {
             long lagSince = since + (role == Role.WORKER ? 0 : s.grace.toMillis());
             assertThat(worstLagFrom(lagSince)).isLessThanOrEqualTo(slowness == Slowness.STUTTER ? 800 : 500);
             assertTurnsClientsAway();
-            assertThat(warnings()).singleElement().asString().contains("Node " + victim + " is far slower");
+            assertThat(warnings())
+                    .as("the warnings of a slow node")
+                    .singleElement()
+                    .asString()
+                    .contains("Node " + victim + " is far slower");
 
             cure.run();
             s.clients.leaveOut(Set.of());

@@ -41,6 +41,7 @@ class StartOfAllTest {
             assertThat(seen)
                     .filteredOn(status -> status.nodes().stream().anyMatch(StartOfAllTest::isRestoring))
                     .isNotEmpty()
+                    .as("no restoring node is called slow")
                     .noneMatch(status -> String.valueOf(status.blockedBy()).contains("far slower"));
         });
     }
