@@ -1,0 +1,44 @@
+# Leads that nobody has followed yet
+
+From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from the code unless it says "seen". Bugs that have been shown are in the README's known issues.
+
+## Storage and changes of nodes
+
+- Empty disks that finish their refill make the true disks old. Putting three of those back, on five or more nodes, could strand a ledger that was written meanwhile. One try passed.
+- A store of 0.3.0 has no generation, so it passes for current if it is put back after the upgrade. One such disk was repaired; two were not tried.
+- Seen once: with all three disks of three empty, `blocked_by` says "Not enough non-faulty bookies available", and names no disk.
+- State ledgers pile up with restarts. The voters' catalog, and the totals of kept windows, are in no budget.
+- A retirement for which the others lack memory is not refused.
+- A single node of `3271256` with a damaged entry: the conversion drops it in silence.
+
+## Closing
+
+- Seen: `NeverLateTest.aNewCoordinatorKnowsForHowLongANodeHasBeenGone` misses its bound on lag in rounds 2015, 2021 and 2022, perhaps by its own measuring.
+  `aQueueWithPausesOutlastsAFailureInTheGrace` misses its bound by 0.3 s in half of all rounds.
+- Seen once, on an overloaded machine: 51 s of lag after the coordinator was cut off.
+- After `go-live`, a starting node's status says `clock: manual`.
+
+## Memory and jobs
+
+- A cut that does not fit in the heap fails its window, although the window might fit without it.
+- Calls do not give way to what only the heap's guard sees, so a crowd of them beside a loop that nearly fills the heap might end a node.
+- Packed marks take more pages after an upgrade, which could matter on a nearly full node.
+- A jar that is overwritten while nodes run is loaded lazily, under its old hash.
+- Not tried on real nodes after the fixes: saved loops of 0.3.0, and windows of several passes under kills.
+
+## Clients
+
+- The Java client's hold never moves back, so on a full cluster a later batch for an earlier window is not held. With over 100 delayed clients, the rest get no hold.
+- A reader that resumes a stream across a restore is not told that those windows are made again.
+- `/v1/events` sends no first `id`, so a browser whose node dies before the first event resumes at the latest window.
+- On the manual clock, a Kafka partition with a trickle of only invalid or denied records is never idle, and should make a backfill crawl.
+- One CSV row with text after a closing quote keeps its whole batch from taking a hold.
+
+## Files
+
+Seen through the reader's classes, and not the commands. These are read with no stop:
+
+- `txn_id,account_id,time`, `account_id,city,time`, and codes under `src,dst` beside `account_id,counterparty_id`;
+- seconds since midnight under an unknown name, and `time` beside `time_utc`;
+- Excel's serial dates, `2024075` and `202403` as milliseconds; `24.03.15 15:30` in a file of one day as 2015; `0315153045` as 1979;
+- one file that is named twice, which is read twice.
