@@ -92,7 +92,8 @@ public final class Admission {
         String key = submission.key();
         long window = parts.isEmpty() ? Refusals.NONE : firstWaitingWindow(submission, parts);
         long bytes = Backlog.bytesOf(parts);
-        credit.require(key, window, bytes, backlogBytes());
+        long ownWindow = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
+        credit.require(key, window, ownWindow, bytes, backlogBytes());
         requireRoomForKey(key, window, parts);
         requireRoomForInput(key, window, parts);
         keyRoom.rate().take();

@@ -15,6 +15,9 @@ public final class Credit {
 
     private static final int BACKLOG_PER_FREE_BYTE = 3;
 
+    /** Later input that ranks with the next window leaves less: just enough for that window's own records to get in. */
+    private static final int AWAITED_BACKLOG_PER_FREE_BYTE = 8;
+
     private final NodeContext node;
     private final Outstanding outstanding;
     private final Timeout sinceRefusal;
@@ -37,7 +40,7 @@ public final class Credit {
         return admittedBytes;
     }
 
-    /** Returns the size of the batch that was lately turned away, or 0 if one has come in since. */
+    /** Returns the room that the batch needs that was lately turned away, or 0 if one has come in since. */
     public long wantedBytes() {
         return sinceRefusal.isWithin(WANT_LASTS_MILLIS) ? refusedBytes : 0;
     }
@@ -59,13 +62,16 @@ public final class Credit {
 
     /**
      * Throws unless there is allowance for a batch. The last one may exceed this node's share if the cluster has room for it, since no share
-     * might ever be large enough.
+     * might ever be large enough. The batch ranks with {@code window}, and its first record is for {@code ownWindow}.
      */
-    void require(String key, long window, long bytes, long backlogBytes) {
-        if (allowance == null || allows(allowance, window, bytes, backlogBytes)) {
+    void require(String key, long window, long ownWindow, long bytes, long backlogBytes) {
+        long firstOpen = node.view().progress().firstOpen();
+        long spareBytes =
+                window <= firstOpen && ownWindow > firstOpen ? backlogBytes / AWAITED_BACKLOG_PER_FREE_BYTE : 0;
+        if (allowance == null || allows(allowance, window, bytes, spareBytes, backlogBytes)) {
             return;
         }
-        refusedBytes = bytes;
+        refusedBytes = bytes + spareBytes;
         sinceRefusal.restart();
         outstanding.noteRefused(key, window, bytes);
         throw new EngineException(
@@ -76,12 +82,13 @@ public final class Credit {
                                 + " takes more input once it is known how much room the last needs"));
     }
 
-    private boolean allows(Allowance granted, long window, long bytes, long backlogBytes) {
+    private boolean allows(Allowance granted, long window, long bytes, long spareBytes, long backlogBytes) {
         if (window == Refusals.NONE) {
             return admittedBytes < granted.untilBytes();
         }
         if (window <= node.view().progress().firstOpen()) {
-            return admittedBytes < granted.nextUntilBytes() && bytes <= granted.nextClusterBytes();
+            return admittedBytes + spareBytes < granted.nextUntilBytes()
+                    && bytes + spareBytes <= granted.nextClusterBytes();
         }
         // Input for a later window cannot run yet, and so gives no room back. It leaves some for the batches of earlier
         // windows that were turned away, and for the next window, whose passes use it over and over.

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,21 @@ class BudgetTest {
                 s.world.sleep(100);
             }
             assertThat(s.world.millis() - start).isGreaterThan(4_000);
+        });
+    }
+
+    @Test
+    void laterInputThatTheOpenWindowWaitsForLeavesRoomForThatWindowsOwn() {
+        s.nodes = 1;
+        s.partitions = 1;
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            s.clients.writer().sayHolding(0L);
+            s.world.start(() -> IntStream.range(0, 200).forEach(_ -> s.submit(1, 20)));
+            s.await("run short", () -> status().reserves().shortage() != null);
+            s.world.sleep(SETTLE_MILLIS);
+
+            s.clients.expect("send a record of the open window", () -> s.submit(0, 1));
         });
     }
 
