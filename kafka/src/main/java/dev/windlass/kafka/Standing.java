@@ -36,13 +36,14 @@ final class Standing {
     private long healthyAt = Times.UNKNOWN;
     private long recoveredAt = Times.UNKNOWN;
     private boolean interrupted;
+    private boolean waitsForProducers = true;
 
     Standing(SourceSettings settings) {
         this.settings = settings;
     }
 
-    /** Takes a sighting from just after {@code nowMillis}. */
-    void see(Sighting sighting, long nowMillis, boolean live) {
+    /** Takes a sighting from just after {@code nowMillis}, when links before {@code openFromMillis} are late. */
+    void see(Sighting sighting, long nowMillis, long openFromMillis, boolean live) {
         if (last == null && !live) {
             healthyAt = nowMillis;
         }
@@ -56,8 +57,9 @@ final class Standing {
             healthyAt = nowMillis;
         }
         interrupted = false;
+        waitsForProducers |= !isRecovering();
         last = sighting;
-        passMarks(sighting);
+        passMarks(sighting, openFromMillis);
         if (live && isCaughtUp()) {
             // A window waits for the longer of the grace and the time after which a partition is idle.
             long beyondGrace =
@@ -71,11 +73,21 @@ final class Standing {
         interrupted = true;
     }
 
+    /** Lets only the partition's own links count, until it has recovered. */
+    void giveUpOnProducers() {
+        waitsForProducers = !isRecovering();
+    }
+
     /** Returns the time that the partition has reached. */
     long time() {
+        return Math.max(0, Math.min(deliveredTime(), isRecovering() && waitsForProducers ? healthyAt : seenAt));
+    }
+
+    /** Returns the time that it would have reached if no producer had kept anything back. Only this one waits for verdicts. */
+    long deliveredTime() {
         long firm = last == null ? Times.UNKNOWN : last.times().firm();
         long reached = Math.max(firm, Math.max(provenTip, quietUntil));
-        return Math.max(0, Math.min(reached, isRecovering() ? healthyAt : seenAt));
+        return Math.max(0, Math.min(reached, seenAt));
     }
 
     boolean isCaughtUp() {
@@ -110,8 +122,11 @@ final class Standing {
                 || (sighting.hidesRecords() && seenAt - unchangedSince >= REPLICATION_PATIENCE.toMillis());
     }
 
-    /** A tip must stand at two marks in a row, since the first may have fallen just behind a few links from a fast clock. */
-    private void passMarks(Sighting sighting) {
+    /**
+     * A tip must stand at two marks in a row, since the first may have fallen just behind a few links from a fast clock. One of
+     * late links is passed over: no window gains by waiting for those, and with many partitions one always has such a tip.
+     */
+    private void passMarks(Sighting sighting, long openFromMillis) {
         Position end = sighting.end();
         if (end == null) {
             return;
@@ -125,8 +140,10 @@ final class Standing {
         if (sighting.read().epoch() == end.epoch()
                 && sighting.read().offset() >= ahead.end().offset()) {
             long tip = Math.min(sighting.times().tip(), ahead.atMillis());
-            provenTip = Math.min(tipAtLastMark, tip);
-            tipAtLastMark = tip;
+            if (tip >= openFromMillis) {
+                provenTip = Math.min(tipAtLastMark, tip);
+                tipAtLastMark = tip;
+            }
             ahead = now;
         }
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +41,8 @@ final class Watermark {
      * @param waited the time since the last call, without any outage
      */
     long advance(List<Sighting> sightings, Status cluster, long nowMillis, Duration waited) {
-        Long clusterFirstOpen = cluster.firstOpenWindow();
-        moveTo(clusterFirstOpen == null ? 0 : clusterFirstOpen);
+        long clusterFirstOpen = Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L);
+        moveTo(clusterFirstOpen);
         boolean waitsForCluster = sightings.stream().anyMatch(sighting -> isHeldUpByCluster(sighting, cluster));
         held = holding ? held.plus(waitsForCluster ? Duration.ZERO : waited) : Duration.ZERO;
         boolean outOfPatience = held.compareTo(settings.maxHold()) >= 0;
@@ -51,7 +52,11 @@ final class Watermark {
         for (Sighting sighting : sightings) {
             int partition = sighting.partition();
             Standing standing = standingOf(partition);
-            standing.see(sighting, nowMillis, live);
+            standing.see(sighting, nowMillis, cluster.startOf(clusterFirstOpen), live);
+            if (outOfPatience && windowReached(standing.time(), cluster) <= firstOpenWindow) {
+                // The wait for its producers may be all that has kept it from being read.
+                standing.giveUpOnProducers();
+            }
             long window = windowReached(standing.time(), cluster);
             fastest = Math.max(fastest, window);
             if (isBack(partition, cluster)) {
@@ -83,7 +88,8 @@ final class Watermark {
 
     /** Returns the time whose window stays open until more of a partition's batches have their verdicts. */
     long timeHeldBy(int partition) {
-        return Math.max(0, standingOf(partition).time() - settings.grace().toMillis());
+        return Math.max(
+                0, standingOf(partition).deliveredTime() - settings.grace().toMillis());
     }
 
     /** Tells whether a partition should wait for the others, so that the cluster need not keep many windows open. */

@@ -143,6 +143,40 @@ class WatermarkTest {
         assertThat(after(1, underNewLeader)).isEqualTo(103);
     }
 
+    @Test
+    void lateLinksDoNotTakeBackWhatPunctualOnesHaveShown() {
+        cluster = WALL_CLOCK;
+        assertThat(after(0, busy(10, 1_000, 20))).isEqualTo(98);
+        assertThat(after(1, busy(20, 1_000, 30))).isEqualTo(98);
+        assertThat(after(1, busy(30, 5, 40))).isEqualTo(98);
+
+        assertThat(after(1, busy(40, 1_002, 50))).isEqualTo(99);
+    }
+
+    @Test
+    void aWindowThatWaitsForProducersDoesNotClaimToWaitForLaterBatches() {
+        cluster = WALL_CLOCK;
+        assertThat(after(0, lagging(0, 995))).isEqualTo(99);
+        watermark.noteKafkaOutage();
+
+        assertThat(after(20, lagging(0, 1_015))).isEqualTo(99);
+        assertThat(watermark.timeHeldBy(0)).isEqualTo(1_014_000);
+    }
+
+    @Test
+    void whenTheWaitForProducersRunsOutUnreadRecordsStillHoldTheirWindows() {
+        cluster = WALL_CLOCK;
+        assertThat(after(0, lagging(0, 995))).isEqualTo(99);
+        watermark.noteKafkaOutage();
+        assertThat(after(20, lagging(0, 1_015))).isEqualTo(99);
+        watermark.noteKafkaOutage();
+
+        assertThat(after(60, lagging(0, 1_025))).isEqualTo(102);
+        assertThat(after(30, lagging(0, 1_105))).isEqualTo(110);
+        watermark.noteKafkaOutage();
+        assertThat(after(20, lagging(0, 1_125))).isEqualTo(110);
+    }
+
     private static long[] run(long time, int links) {
         return LongStream.generate(() -> time).limit(links).toArray();
     }
