@@ -2,7 +2,7 @@
 
 **Found by** the tester of the fixes to Kafka. It came with `Windlass-Holding` and with letting in the heads of queues.
 
-**How it showed.** A node of 500 MB took 1.5 million links of the next window, with the header or as a burst within the grace. It then refused a single link of the open window until that had closed.
+**How it showed.** A node of 500 MB took 1.5 million links of the next window, with the header or as a burst within the grace. It then refused a single link of the open window. On the wall clock that link was late after 70 s of retries.
 
 **Cause.** Input for later windows cannot run, so it leaves a part of the allowance for the open window's passes. Batches that only ranked with the open window left nothing.
 
