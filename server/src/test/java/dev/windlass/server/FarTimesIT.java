@@ -70,6 +70,19 @@ class FarTimesIT {
         }
     }
 
+    @Test
+    void goLiveWaitsForAWatermarkThatIsLessThanAMinuteAhead() throws IOException {
+        try (var cluster = RunningCluster.create(directory, 1, "--clock", "manual", "--window", "1s")) {
+            long ahead = System.currentTimeMillis() + 40_000;
+            assertThat(run(cluster, "watermark", Long.toString(ahead)).exitCode())
+                    .isZero();
+
+            assertThat(run(cluster, "go-live").exitCode()).isZero();
+            assertThat(System.currentTimeMillis()).isGreaterThan(ahead - 1_000);
+            assertThat(run(cluster, "status").out()).contains("wall");
+        }
+    }
+
     private static String rowsAtHours(int... hours) {
         long now = System.currentTimeMillis();
         return Arrays.stream(hours)

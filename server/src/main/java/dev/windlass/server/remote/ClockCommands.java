@@ -3,6 +3,7 @@ package dev.windlass.server.remote;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Times;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -25,9 +26,16 @@ public final class ClockCommands {
 
     @Command(name = "go-live", description = "End a backfill: switch from the manual clock to the wall clock for good.")
     public static final class GoLive extends RemoteCommand {
+        /** The cluster refuses for now while its watermark is up to a minute ahead of the present. */
+        private static final Duration PATIENCE = Duration.ofSeconds(90);
+
         @Override
         int run(WindlassClient client) {
-            client.useWallClock();
+            // A wrong URL should not take that long to fail.
+            var _ = client.status();
+            try (WindlassClient patient = connect(PATIENCE)) {
+                patient.useWallClock();
+            }
             return 0;
         }
     }
