@@ -23,7 +23,7 @@ public interface Engine {
     Verdict submit(Submission submission);
 
     /** Notes that a batch has begun to arrive, so that due windows stay open for it. It does not block. */
-    BatchArrival expectBatch();
+    BatchArrival expectBatch(String key);
 
     /** Notes that the caller has turned away the batch with this key, so that its windows stay open for the retry. */
     default void notePushBack(String key) {}

@@ -87,8 +87,8 @@ public final class Node implements Engine {
     }
 
     @Override
-    public BatchArrival expectBatch() {
-        return gateway.expect(this::requireFit);
+    public BatchArrival expectBatch(String key) {
+        return gateway.expect(key, this::requireFit);
     }
 
     private void requireFit(Submission submission) {

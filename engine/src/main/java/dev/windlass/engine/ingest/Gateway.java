@@ -23,11 +23,19 @@ public final class Gateway {
     /** Tells a key's owner, which knows the batch's window if it has refused it before, and will see its retry. */
     record RefusedUnread(String key) implements Message {}
 
+    /** Tells a key's owner since when a refused batch is owed its windows: from its first byte, and not from the refusal. */
+    record BegunEarlier(String key, long term, long sequence) implements Message {}
+
     public Gateway(NodeContext node, Admission admission) {
         this.node = node;
         this.outstanding = admission.outstanding();
         this.credit = admission.credit();
         node.rpc().serveNotices(RefusedUnread.class, (_, notice) -> outstanding.noteUnread(notice.key()));
+        node.rpc()
+                .serveNotices(
+                        BegunEarlier.class,
+                        (_, notice) -> outstanding.backdate(
+                                notice.key(), new Refusals.Since(notice.term(), notice.sequence())));
     }
 
     public Verdict submit(Submission submission) {
@@ -35,7 +43,7 @@ public final class Gateway {
     }
 
     /** Notes a batch's first byte. {@code check} throws for a submission that must not go on. It does not block. */
-    public BatchArrival expect(Consumer<Submission> check) {
+    public BatchArrival expect(String key, Consumer<Submission> check) {
         Outstanding.Call call = new Outstanding.Call();
         node.fibers().runInTurn(() -> outstanding.begin(call));
         return new BatchArrival() {
@@ -47,7 +55,7 @@ public final class Gateway {
 
             @Override
             public void close() {
-                node.fibers().runInTurn(() -> outstanding.endIfUnread(call));
+                node.fibers().runInTurn(() -> outstanding.endArrival(call).ifPresent(since -> tellBegun(key, since)));
             }
         };
     }
@@ -72,6 +80,11 @@ public final class Gateway {
     /** Notes that a batch has been turned away of which nothing is known. It does not block. */
     public void noteTurnedAway() {
         node.fibers().runInTurn(outstanding::noteTurnedAway);
+    }
+
+    private void tellBegun(String key, Refusals.Since since) {
+        node.fibers()
+                .spawn(() -> node.rpc().tell(keeperOf(key), new BegunEarlier(key, since.term(), since.sequence())));
     }
 
     /** An owner may be missing, or unable to log, just because of a shortage. */

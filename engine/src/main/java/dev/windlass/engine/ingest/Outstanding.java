@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -80,12 +81,25 @@ public final class Outstanding {
         }
     }
 
-    /** Ends a call whose batch has not been read. Whoever has refused it says so by other means. */
-    void endIfUnread(Call call) {
+    /**
+     * Notes the end of a call's request. If a window may be waiting for a call that has got no verdict, it goes on waiting for the
+     * retry, and this returns when the call began. Whoever has refused the batch knows only when that was.
+     */
+    Optional<Refusals.Since> endArrival(Call call) {
         call.hasBegun = true;
-        if (call.readAt == NOT_READ && calls.remove(call)) {
-            tellIfReported(call);
+        if (call.readAt == NOT_READ) {
+            if (call.isReported) {
+                call.listedUntil = now() + RETRY_MILLIS;
+            } else {
+                calls.remove(call);
+            }
         }
+        return call.isReported && calls.contains(call) ? Optional.of(call.since) : Optional.empty();
+    }
+
+    /** Notes that a batch which was turned away unread had begun to arrive earlier. */
+    void backdate(String key, Refusals.Since since) {
+        refusals.backdate(key, since);
     }
 
     /** Makes a client's call, for a batch with records in those windows. */

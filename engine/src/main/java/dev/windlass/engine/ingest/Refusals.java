@@ -41,6 +41,10 @@ final class Refusals {
         long sequenceIn(long currentTerm) {
             return term == currentTerm ? sequence : 0;
         }
+
+        boolean isBefore(Since other) {
+            return term == other.term ? sequence < other.sequence : term < other.term;
+        }
     }
 
     Refusals(LongSupplier monotonicMillis, Supplier<Since> present, long heapBytes) {
@@ -65,6 +69,15 @@ final class Refusals {
                 kept,
                 new Refusal(
                         known.window(), known.unreadSince(), known.bytes(), monotonicMillis.getAsLong() + waitMillis));
+    }
+
+    /** Has a batch that nobody has read count from an earlier moment. */
+    void backdate(String key, Since since) {
+        String kept = hasRoomFor(key) ? key : ALL_OTHERS;
+        Refusal known = byKey.get(kept);
+        if (known != null && known.unreadSince() != null && since.isBefore(known.unreadSince())) {
+            put(kept, new Refusal(known.window(), since, known.bytes(), known.until()));
+        }
     }
 
     /** Forgets a batch, and tells whether it was expected. */

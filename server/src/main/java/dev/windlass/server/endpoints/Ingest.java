@@ -76,7 +76,7 @@ record Ingest(Backend backend) {
         Batch batch;
         AccountFilter.Outcome now;
         Verdict verdict;
-        try (BatchArrival arrival = backend.engine().expectBatch()) {
+        try (BatchArrival arrival = backend.engine().expectBatch(key)) {
             Received received = receive(call, encoding, decoder);
             batch = received.batch();
             now = denyList(key).apply(batch.rows());

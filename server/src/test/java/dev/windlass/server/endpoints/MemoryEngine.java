@@ -75,7 +75,7 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
-    public BatchArrival expectBatch() {
+    public BatchArrival expectBatch(String key) {
         arriving.incrementAndGet();
         return new BatchArrival() {
             @Override

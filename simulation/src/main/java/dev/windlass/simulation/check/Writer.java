@@ -36,6 +36,7 @@ public final class Writer {
     private final Audit audit;
     private double unreadChance;
     private long uploadMillis;
+    private int uploadsToRefuse;
     private @Nullable Long heldTime;
 
     Writer(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
@@ -60,6 +61,11 @@ public final class Writer {
     /** Has each batch take this long to arrive, as over a slow line. */
     public void uploadFor(long millis) {
         uploadMillis = millis;
+    }
+
+    /** Has that many of the next slow uploads turned away at their ends, as by a node that runs short of memory. */
+    public void haveUploadsRefused(int count) {
+        uploadsToRefuse = count;
     }
 
     /** Sends one random record for each time, under a new key. */
@@ -94,8 +100,7 @@ public final class Writer {
     private Optional<Verdict> attempt(int node, Batch batch) {
         return caller.ask(node, "submit " + batch.key(), engine -> {
             if (unreadChance > 0 && world.chance(unreadChance)) {
-                engine.notePushBack(batch.key());
-                throw new EngineException(EngineException.Reason.OVERLOADED, "The batch was not read");
+                throw refuseUnread(engine, batch);
             }
             Verdict verdict = upload(engine, batch);
             world.log("client: " + batch.key() + " accepts " + Batch.describe(verdict));
@@ -108,10 +113,19 @@ public final class Writer {
         if (uploadMillis == 0) {
             return engine.submit(batch.attempt(FINGERPRINT));
         }
-        try (BatchArrival arrival = engine.expectBatch()) {
+        try (BatchArrival arrival = engine.expectBatch(batch.key())) {
             world.sleep(uploadMillis);
+            if (uploadsToRefuse > 0) {
+                uploadsToRefuse--;
+                throw refuseUnread(engine, batch);
+            }
             return arrival.submit(batch.attempt(FINGERPRINT));
         }
+    }
+
+    private static EngineException refuseUnread(Engine engine, Batch batch) {
+        engine.notePushBack(batch.key());
+        return new EngineException(EngineException.Reason.OVERLOADED, "The batch was not read");
     }
 
     private void check(int node, Batch batch, Verdict verdict) {

@@ -116,6 +116,24 @@ class ClientsPartTest {
         });
     }
 
+    /** It begins before its window is due, and is refused after the nodes have been asked what they still hold. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aBodyThatIsRefusedWhileItArrivesHoldsItsWindowUntilItsRetryIsRead(int refusals) {
+        s.windowMillis = 10_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            for (int turn = 0; turn < 4; turn++) {
+                long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+                s.world.sleep(end + 4_900 - now());
+                Writer writer = s.clients.newSlowestWriter();
+                writer.uploadFor(1_500);
+                writer.haveUploadsRefused(refusals);
+                submit(writer, end - 1);
+            }
+        });
+    }
+
     /** Two workers briefly lose each other, so that a call takes long although every node reports. */
     @ParameterizedTest
     @ValueSource(ints = {1_100, 1_500})
