@@ -3,6 +3,7 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.knownbugs.KnownBug;
+import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,19 @@ class OpenKafkaBugsTest extends SourceFixture {
         readUpTo(10);
 
         assertThat(cluster.accepted()).as("links that the cluster counts").isEqualTo(ids(10));
+    }
+
+    @Test
+    @KnownBug(fails = "links that the cluster counts")
+    void anUnfinishedBatchCountsOnceAfterAllSourcesWereDownForHours() throws Exception {
+        produce(0, 0, 1, 0);
+        leaveUnfinished(1);
+        cluster.clockLeadMillis = Duration.ofHours(2).toMillis();
+        cluster.forgetKeys();
+
+        readUpTo(1);
+
+        assertThat(cluster.accepted()).as("links that the cluster counts").isEqualTo(ids(1));
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,8 @@ class StartShortOfCpuIT {
     void aStartOfAllNodesOnOneCorePublishesInTime() throws IOException, InterruptedException {
         Path log = Files.createFile(directory.resolve("restart.log"));
         List<ProcessBuilder> starts = new ArrayList<>();
-        RunningCluster cluster = RunningCluster.create(directory, NODES, "--memory", "384m", "--window", "2s");
+        RunningCluster cluster = RunningCluster.createWith(
+                Map.of("WINDLASS_JAVA_OPTS", ""), directory, NODES, "--memory", "384m", "--window", "2s");
         try (cluster) {
             for (int id = 0; id < NODES; id++) {
                 List<String> command = new ArrayList<>(List.of("taskset", "-c", firstAllowedCore()));

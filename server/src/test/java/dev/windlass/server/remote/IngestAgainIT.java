@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.CommandRun;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
@@ -45,8 +45,9 @@ class IngestAgainIT {
         }
     }
 
-    /** This is expected to fail, which JUnit reports as skipped: see journal/denied-though-added.md. */
+    /** See journal/denied-though-added.md. */
     @Test
+    @KnownBug(fails = "what the third run reports")
     void aLinkThatASecondRunAddedIsNotCalledDeniedByAThird() throws IOException {
         String file = write("a.csv", "src,dst,time\nann,bob,0\nhub,cy,0\n");
         try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
@@ -60,7 +61,7 @@ class IngestAgainIT {
 
             assertThat(run(cluster, "links").out().lines().skip(1))
                     .containsExactlyInAnyOrder("ann,bob,0,", "hub,cy,0,");
-            assumeTrue(counts.contains("2 accepted"), "Known to fail: " + counts);
+            assertThat(counts).as("what the third run reports").contains("2 accepted");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.windlass.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cluster.Greeting;
+import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
@@ -37,6 +38,14 @@ import org.apache.zookeeper.common.X509Util;
 final class InternalPorts {
     /** A bookie's request to start TLS: version 3, operation 9, number 1. */
     private static final byte[] START_TLS = HexFormat.of().parseHex("0000000b" + "0a06080310091801" + "d20600");
+
+    /** ZooKeeper's request for a session of 5 s. */
+    private static final byte[] OPEN_SESSION = ByteBuffer.allocate(33)
+            .putInt(29)
+            .putInt(0)
+            .putLong(0)
+            .putInt(5_000)
+            .array();
 
     private static final int BOOKIE_UNAUTHORIZED = 102;
     private static final int BOOKIE_NO_SUCH_LEDGER = 1;
@@ -74,6 +83,17 @@ final class InternalPorts {
                         .as("%s as a member", port)
                         .isTrue();
             }
+        }
+    }
+
+    /** Tells whether the voter of the node at that HTTP port answers a request for a session. */
+    static boolean opensMetadataSession(int httpPort, SSLContext tls) throws IOException {
+        int port = new NodeAddress("127.0.0.1", httpPort).port(Port.ZOOKEEPER_CLIENT);
+        try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            plain.setSoTimeout(PATIENCE_MILLIS);
+            Socket socket = upgrade(plain, tls);
+            socket.getOutputStream().write(OPEN_SESSION);
+            return isAnswered(socket);
         }
     }
 
@@ -125,15 +145,7 @@ final class InternalPorts {
                         .putInt(0x0202_0000)
                         .putLong(Integer.MAX_VALUE)
                         .putLong(0);
-            // Opens a session of 5 s.
-            case ZOOKEEPER_CLIENT ->
-                request.putInt(29)
-                        .putInt(0)
-                        .putLong(0)
-                        .putInt(5_000)
-                        .putLong(0)
-                        .putInt(0)
-                        .put((byte) 0);
+            case ZOOKEEPER_CLIENT -> request.put(OPEN_SESSION);
             // Asks for the epoch, as the observer 99.
             case ZOOKEEPER_QUORUM ->
                 request.putInt(16)

@@ -2,6 +2,7 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
@@ -75,6 +76,24 @@ class BoundedCostTest {
 
             assertThat(late).isLessThanOrEqualTo(early + early / 2);
             s.clients.verify(3);
+        });
+    }
+
+    @Test
+    @KnownBug(fails = "the bytes in ledgers")
+    void recordsThatKeepComingForOneFarWindowKeepNoExpiredInput() {
+        int farWindow = 900;
+        s.partitions = 1;
+        s.keptWindows = 5;
+        s.futureWindows = farWindow;
+        s.run(() -> {
+            long[] peaks = new long[6];
+            for (int period = 0; period < peaks.length; period++) {
+                s.submit(farWindow, 1);
+                peaks[period] = peakLedgerBytes(100 * period, 100 * (period + 1));
+            }
+
+            assertThat(peaks[5]).as("the bytes in ledgers").isLessThanOrEqualTo(peaks[1] + peaks[1] / 2);
         });
     }
 

@@ -67,6 +67,24 @@ class OpenBugsTest {
         });
     }
 
+    @Test
+    @KnownBug(fails = "a record of the true time is accepted")
+    void twoFastClocksAmongTheFirstThreeOfFiveNewVotersMakeNoRecordLate() {
+        s.clock = ClockMode.WALL;
+        s.runFromTheStart(() -> {
+            for (int node : s.cluster.nodes()) {
+                s.crash(s.cluster.process(node), node < 3 ? 100 : 20_000);
+                s.cluster.process(node).machine().setClockErrorMillis(node < 2 ? 3_600_000 : 0);
+            }
+            s.world.sleep(50_000);
+
+            long time = now();
+            assertThat(submit("key", recordAt(time)).accepts(time))
+                    .as("a record of the true time is accepted")
+                    .isTrue();
+        });
+    }
+
     /** Two workers briefly lose each other, so that a call takes long although every node reports. */
     @Test
     @KnownBug(fails = "the queued record is accepted")
