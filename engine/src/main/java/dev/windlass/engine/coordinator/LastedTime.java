@@ -4,6 +4,7 @@ import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.protocol.SteadyClock;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * The time that has certainly come. A node cannot see that its clock is wrong when it starts, but the cluster knows when it last
@@ -31,7 +32,24 @@ final class LastedTime {
 
     /** Reads the later time of a clock in doubt, so that a jump which the nodes have seen need not last twice. */
     void review() {
-        roster.latestTime().ifPresent(clock::read);
+        roster.latestTime().ifPresent(time -> {
+            clock.read(time);
+            // Each node doubts the jumps since its own start, so a new term need not begin the wait again.
+            if (!roster.isTimeInDoubt()) {
+                clock.noteSteadyFor(uptimeOfMostVoters());
+            }
+        });
+    }
+
+    private long uptimeOfMostVoters() {
+        int voters = roster.lineup().voters();
+        long[] uptimes = IntStream.range(0, voters)
+                .mapToLong(voter -> roster.live(voter)
+                        .map(report -> report.input().delayed().watchedMillis())
+                        .orElse(0L))
+                .sorted()
+                .toArray();
+        return uptimes[(voters - 1) / 2];
     }
 
     long time() {

@@ -34,9 +34,14 @@ public final class SteadyClock {
             sinceStep.restart();
         }
         readOffset = offset;
+        noteSteadyFor(sinceStep.elapsed());
+    }
+
+    /** Notes for how long the clock that was last read is known to have run without a jump. */
+    public void noteSteadyFor(long millis) {
         long jump = Math.abs(jumpMillis());
-        if (jump < JUMP_MILLIS || sinceStep.hasReached(Math.min(jump, LONGEST_DOUBT_MILLIS))) {
-            believedOffset = offset;
+        if (jump < JUMP_MILLIS || millis >= Math.min(jump, LONGEST_DOUBT_MILLIS)) {
+            believedOffset = readOffset;
         }
     }
 

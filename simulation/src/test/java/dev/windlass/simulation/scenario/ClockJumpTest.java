@@ -128,6 +128,25 @@ class ClockJumpTest {
         });
     }
 
+    /** On two nodes, each pause ends the term of the coordinator. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void pausesDoNotProlongTheWaitAfterALongGap(int nodes) {
+        run(nodes, () -> {
+            long present = s.cluster.settings().windowOf(s.clients.watermark().now() + TWO_DAYS_MILLIS);
+            restartWithClockErrors(TWO_DAYS_MILLIS);
+            for (int pause = 0; pause < 3; pause++) {
+                var coordinator = s.cluster.process(s.clients.status().coordinator());
+                coordinator.pause();
+                s.world.sleep(15_000);
+                coordinator.resume();
+                s.world.sleep(85_000);
+            }
+
+            assertThat(s.cluster.engine(0).status().published()).isGreaterThan(present);
+        });
+    }
+
     private void restartWithClockErrors(long millis) {
         s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
         setClockErrors(millis);
