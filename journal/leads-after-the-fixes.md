@@ -16,6 +16,10 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - Seen: `NeverLateTest.aNewCoordinatorKnowsForHowLongANodeHasBeenGone` misses its bound on lag in rounds 2015, 2021 and 2022, perhaps by its own measuring.
   `aQueueWithPausesOutlastsAFailureInTheGrace` misses its bound by 0.3 s in half of all rounds.
 - Seen once, on an overloaded machine: 51 s of lag after the coordinator was cut off.
+- Seen: a file whose few rows all lie three minutes ahead still closes the present, even with `--keep-open`. `go-live` then refuses.
+- A body that keeps the least rate and takes over 60 s gets a 408, which only the Java client retries.
+- A control record of 0.3.0 lacks the time that has lasted, so two starts with a wrong clock during an upgrade may get past the guard.
+- The checker still excuses calls of under a second within 0.5 s of the due time, and `FaultsIT` allows 1% of timely links to be late.
 - After `go-live`, a starting node's status says `clock: manual`.
 
 ## Memory and jobs
@@ -32,6 +36,9 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - A reader that resumes a stream across a restore is not told that those windows are made again.
 - `/v1/events` sends no first `id`, so a browser whose node dies before the first event resumes at the latest window.
 - On the manual clock, a Kafka partition with a trickle of only invalid or denied records is never idle, and should make a backfill crawl.
+- A Kafka source that starts within 30 s of a change of leader knows nothing of it, and moves the shared hold on.
+- Hundreds of Kafka partitions may not fit on a small node, since each must deliver up to 16,000 links before a backlog's first window closes.
+- On a node whose state is nearly full, the room that is kept for the open window may be too small. For jobs without passes, later input in scratch files counts against it.
 - One CSV row with text after a closing quote keeps its whole batch from taking a hold.
 
 ## Files
