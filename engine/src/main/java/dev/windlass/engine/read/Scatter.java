@@ -84,7 +84,7 @@ final class Scatter {
                             holder,
                             whole.of(share),
                             Math.min(Router.RESEND_MILLIS, millisLeft()),
-                            () -> isWorthWaitingFor(holder, share, askedAt),
+                            () -> isWorthWaitingFor(holder, share, askedAt) && !hasTakenTooLong(holder, share, askedAt),
                             arrived -> onArrival.accept(share, arrived));
             answered.found().forEach(answer -> answers.put(answer.partition(), answer.rows()));
             share.stream()
@@ -104,9 +104,19 @@ final class Scatter {
     private boolean isWorthWaitingFor(int holder, List<PartitionRows> share, long askedAt) {
         return holders.seemsWell(holder)
                 || node.fibers().now() - askedAt < askedAt - startedAt
-                || share.stream()
-                        .flatMap(request -> holdersOf(request).stream())
-                        .allMatch(other -> other == holder);
+                || isOnlyHolder(holder, share);
+    }
+
+    /** The line to a node that answers pings may be slow or lost. An early try gives way to another holder, and a later one sits it out. */
+    private boolean hasTakenTooLong(int holder, List<PartitionRows> share, long askedAt) {
+        long now = node.fibers().now();
+        boolean isEarlyTry = askedAt - startedAt < Router.RESEND_MILLIS;
+        return now - startedAt >= Router.LONGEST_TRANSFER_MILLIS
+                || (isEarlyTry && now - askedAt >= Router.RESEND_MILLIS && !isOnlyHolder(holder, share));
+    }
+
+    private boolean isOnlyHolder(int holder, List<PartitionRows> share) {
+        return share.stream().flatMap(request -> holdersOf(request).stream()).allMatch(other -> other == holder);
     }
 
     private List<Integer> holdersOf(PartitionRows request) {

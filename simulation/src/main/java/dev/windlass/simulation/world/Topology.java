@@ -3,7 +3,9 @@ package dev.windlass.simulation.world;
 import dev.windlass.engine.EngineSettings;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The machines, and which of the one-way links between them are cut. Cuts may overlap: each is mended once. */
@@ -13,6 +15,7 @@ public final class Topology {
     private final World world;
     private final List<Machine> machines;
     private final int[][] cuts;
+    private final Set<List<Integer>> bulkCuts = new HashSet<>();
     private final long[] inMinoritySinceMillis;
 
     public Topology(World world, int nodes) {
@@ -54,6 +57,15 @@ public final class Topology {
 
     public void mend(List<Integer> from, List<Integer> to) {
         change(from, to, -1);
+    }
+
+    /** Loses for good what one node sends to another in the bulk lane, which has a connection of its own. */
+    public void cutBulk(int from, int to) {
+        bulkCuts.add(List.of(from, to));
+    }
+
+    public boolean isBulkCut(int from, int to) {
+        return !bulkCuts.isEmpty() && bulkCuts.contains(List.of(from, to));
     }
 
     /** Tells whether no chain of links, in either direction, has led to a majority of the voters since that time. */
