@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -43,7 +44,6 @@ class StartShortOfCpuIT {
     @Test
     @KnownBug(fails = "a fresh window within 90 s")
     void aStartOfAllNodesOnOneCorePublishesInTime() throws IOException, InterruptedException {
-        Path log = Files.createFile(directory.resolve("restart.log"));
         List<ProcessBuilder> starts = new ArrayList<>();
         RunningCluster cluster = RunningCluster.createWith(
                 Map.of("WINDLASS_JAVA_OPTS", ""), directory, NODES, "--memory", "384m", "--window", "2s");
@@ -51,9 +51,7 @@ class StartShortOfCpuIT {
             for (int id = 0; id < NODES; id++) {
                 List<String> command = new ArrayList<>(List.of("taskset", "-c", firstAllowedCore()));
                 cluster.entry(id).get("command").forEach(word -> command.add(word.asString()));
-                starts.add(new ProcessBuilder(command)
-                        .redirectErrorStream(true)
-                        .redirectOutput(Redirect.appendTo(log.toFile())));
+                starts.add(new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.DISCARD));
                 cluster.process(id).destroyForcibly();
             }
         }
@@ -61,7 +59,8 @@ class StartShortOfCpuIT {
         for (ProcessBuilder start : starts) {
             restarted.add(start.start());
         }
-        assertThat(comesTrue(Duration.ofMinutes(10), () -> servingNodes(log) == NODES))
+        assertThat(comesTrue(
+                        Duration.ofMinutes(10), () -> IntStream.range(0, NODES).allMatch(this::servesAgain)))
                 .as("all processes have started")
                 .isTrue();
         long fresh = System.currentTimeMillis() / WINDOW_MILLIS;
@@ -82,11 +81,12 @@ class StartShortOfCpuIT {
         return false;
     }
 
-    private static long servingNodes(Path log) {
+    private boolean servesAgain(int id) {
         try {
-            return Files.readAllLines(log).stream()
-                    .filter(line -> line.contains("It serves HTTP"))
-                    .count();
+            return Files.readAllLines(directory.resolve("data/logs/node-" + id + ".log")).stream()
+                            .filter(line -> line.contains("It serves HTTP"))
+                            .count()
+                    > 1;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
