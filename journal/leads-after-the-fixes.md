@@ -40,12 +40,3 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - Hundreds of Kafka partitions may not fit on a small node, since each must deliver up to 16,000 links before a backlog's first window closes.
 - On a node whose state is nearly full, the room that is kept for the open window may be too small. For jobs without passes, later input in scratch files counts against it.
 - One CSV row with text after a closing quote keeps its whole batch from taking a hold.
-
-## Files
-
-Seen through the reader's classes, and not the commands. These are read with no stop:
-
-- `txn_id,account_id,time`, `account_id,city,time`, and codes under `src,dst` beside `account_id,counterparty_id`;
-- seconds since midnight under an unknown name, and `time` beside `time_utc`;
-- Excel's serial dates, `2024075` and `202403` as milliseconds; `24.03.15 15:30` in a file of one day as 2015; `0315153045` as 1979;
-- one file that is named twice, which is read twice.

@@ -51,12 +51,15 @@ final class AccountColumns {
         }
         List<Role> doubted =
                 open.stream().filter(end -> !isOwn(end, columns.of(end))).toList();
-        if (unnamed.stream().anyMatch(end -> cannotBeAnEnd(columns.of(end)))) {
+        if (unnamed.stream().map(columns::of).anyMatch(end -> cannotBeAnEnd(end) || isOnlyLeftOver(end))) {
             throw unclear();
         }
         if (!names.isEmpty() && !doubted.isEmpty()) {
             refuseRivals(doubted);
-        } else if (names.isEmpty() && open.size() == 2) {
+        } else if (!names.isEmpty() && open.size() == 2) {
+            refuseCloserPair(
+                    columns.free(column -> AccountNames.suggestsAccounts(names.get(column)) && !cannotBeAnEnd(column)));
+        } else if (open.size() == 2) {
             refuseCloserPair(columns.free(column -> !columns.holdsDates(column)
                     && !columns.holdsUnixTimes(column)
                     && couldBeAnEnd(column, columns.of(Role.DST))));
@@ -104,6 +107,18 @@ final class AccountColumns {
     private boolean cannotBeAnEnd(int column) {
         return body.mostly(column, Dates::looksLikeTimeOfDay)
                 || (!names.isEmpty() && (AccountNames.isOfAnAttribute(names.get(column)) || holdsFractions(column)));
+    }
+
+    /** A table may hold no links at all. Its rows' numbers, or a few words, are then all that is left for an end. */
+    private boolean isOnlyLeftOver(int end) {
+        if (names.size() <= ENDS.size()
+                || Role.areOneKind(columns.nameOf(Role.SRC), columns.nameOf(Role.DST))
+                || AccountNames.suggestsAccounts(names.get(end))) {
+            return false;
+        }
+        return AccountNames.isOfRows(names.get(end))
+                || (body.holdsLabels(end)
+                        && 2 * body.distinct(end) <= body.values(end).size());
     }
 
     private void refuseRivals(List<Role> doubted) {

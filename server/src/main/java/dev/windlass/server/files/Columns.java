@@ -115,7 +115,7 @@ final class Columns {
     }
 
     private boolean isNeverTheTime(int column) {
-        return Role.plain(nameOf(column)).matches(".*(dob|birth|born|expir|opened|signup|since).*");
+        return Role.plain(nameOf(column)).matches(".*(dob|birth|born|expir|until|opened|signup|since).*");
     }
 
     /** An option about times must not be ignored. */

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,16 @@ final class Dates {
     private static final Pattern SIX_DIGITS =
             Pattern.compile("[0-9]{2}" + MONTH + DAY + "|(" + DAY + MONTH + "|" + MONTH + DAY + ")[0-9]{2}");
 
+    /** A spreadsheet's day, a year with its day or its month, and the time of a card payment, which has no year. */
+    private static final List<Pattern> OTHER_DIGITS = Stream.of(
+                    "4[2-9][0-9]{3}",
+                    "20[0-3][0-9][0-3][0-9]{2}", "20[0-3][0-9]" + MONTH, MONTH + DAY + HOUR + "([0-5][0-9]){2}")
+            .map(Pattern::compile)
+            .toList();
+
+    /** Fewer counts from 1970 may all have one of those forms by chance. */
+    private static final int CONVINCING_ROWS = 10;
+
     private final @Nullable Order order;
 
     /** Dates with dots have the day first, unless they show otherwise or the user says so. */
@@ -80,8 +91,8 @@ final class Dates {
         List<Matcher> dates =
                 values.stream().map(ANY_ORDER::matcher).filter(Matcher::matches).toList();
         order = options.dateOrder != null ? options.dateOrder : orderOf(dates);
-        boolean yearMayBeFirst =
-                dates.stream().allMatch(date -> date.group(4).length() == 2) && distinct(dates, 1) < distinct(dates, 4);
+        boolean yearMayBeFirst = dates.stream().allMatch(date -> date.group(4).length() == 2)
+                && (distinct(dates, 1) < distinct(dates, 4) || dates.stream().allMatch(Dates::isLaterWithYearFirst));
         orderOfDots = order != null || yearMayBeFirst ? order : Order.DMY;
         format = format(order, orderOfDots);
     }
@@ -168,6 +179,13 @@ final class Dates {
         return SIX_DIGITS.matcher(value).matches();
     }
 
+    /** Tells whether all of a column's numbers could be dates in one form that no order of their parts describes. */
+    static boolean couldAllBeOtherDigits(List<String> values) {
+        return values.size() >= CONVINCING_ROWS
+                && !values.stream().allMatch(value -> value.endsWith("00"))
+                && OTHER_DIGITS.stream().anyMatch(form -> values.stream().allMatch(form.asMatchPredicate()));
+    }
+
     /** Returns the order that the dates prove, if there is one. One that is wrong in any order proves nothing. */
     private static @Nullable Order orderOf(List<Matcher> dates) {
         boolean monthFirst = dates.stream().anyMatch(date -> isOnlyDayAndMonth(date.group(3), date.group(1)));
@@ -181,6 +199,11 @@ final class Dates {
 
     private static boolean isOnlyDayAndMonth(String day, String month) {
         return Integer.parseInt(day) > 12 && Integer.parseInt(day) <= 31 && Integer.parseInt(month) <= 12;
+    }
+
+    /** The file of one day shows no order, but 24.03.15 is likelier to be of 2024 than of 2015. */
+    private static boolean isLaterWithYearFirst(Matcher date) {
+        return date.group(1).matches("2[0-9]") && date.group(4).compareTo(date.group(1)) < 0;
     }
 
     private static long distinct(List<Matcher> dates, int part) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,7 @@ final class Tables {
         if (window.toMillis() < 1) {
             throw new CommandFailure("a window lasts at least 1ms");
         }
+        refuseRepeats(files);
         SortedRows sorted = new SortedRows(width, window.toMillis(), SortedRows.RUN_BYTES);
         List<Waiting> waiting = new ArrayList<>();
         boolean several = files.size() > 1;
@@ -81,6 +83,21 @@ final class Tables {
             sorted.close();
             waiting.forEach(next -> IOUtils.closeQuietly(next.pipe));
             throw e;
+        }
+    }
+
+    /** Patterns that overlap name a file twice, and its rows would then count twice. */
+    private static void refuseRepeats(List<String> files) {
+        Map<Path, String> named = new HashMap<>();
+        for (String file : files) {
+            if (!file.equals(TextInput.STANDARD_INPUT) && Files.isRegularFile(Path.of(file))) {
+                naming(file, () -> {
+                    String earlier = named.put(Path.of(file).toRealPath(), file);
+                    if (earlier != null) {
+                        throw new CommandFailure("it is the same file as " + earlier + ". Name it once");
+                    }
+                });
+            }
         }
     }
 

@@ -79,6 +79,11 @@ final class TimeColumn {
                             .formatted(Excerpts.quote(telling.getFirst()))
                     + " mdy if they are dates, or else --time-unit s or --time-unit ms");
         }
+        if (!numbersAreDates && stated.isEmpty() && important && !exported && Dates.couldAllBeOtherDigits(telling)) {
+            throw new CommandFailure("times such as %s could be dates, or count from 1970. Add --time-unit s,"
+                            .formatted(Excerpts.quote(telling.getFirst()))
+                    + " --time-unit ms or --time-unit excel, or convert other dates to the form 2024-01-31 12:00:00");
+        }
         zone = options.zoneOrUtc();
         numbers = new NumericTimes(scale.orElse(TimeScale.MS), stated.isEmpty() && unitIsKnown && !replay, zone);
         dates = new Dates(values, options);

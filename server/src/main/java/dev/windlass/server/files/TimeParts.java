@@ -19,10 +19,15 @@ final class TimeParts {
             + "|(Africa|America|Asia|Australia|Europe|Pacific|US)/.*");
     private static final Pattern NAME_WITH_A_ZONE = Pattern.compile("(?i).*[^a-z]([ECMP][SD]?T|[CEW]ES?T|[BIJ]ST)\\W*");
 
+    private static final Pattern NAME_OF_UTC = Pattern.compile("(utc|gmt).*|.*(utc|gmt)");
+
+    private static final Pattern CLOCK_DIGITS = Pattern.compile("([01][0-9]|2[0-3])([0-5][0-9])*");
     private static final Pattern YEAR = Pattern.compile("(19|20)[0-9]{2}");
 
     /** Among fewer different numbers, it may be chance that none ends in 60 to 99. */
     private static final int CONVINCING_ENDINGS = 12;
+
+    private static final int DAY_SECONDS = 86_400;
 
     private final Columns columns;
     private final Sample body;
@@ -48,6 +53,12 @@ final class TimeParts {
                 && body.mostly(time, value -> Dates.looksLikeAnyDate(value) && !Dates.hasZone(value))
                 && !body.mostly(columns.of(Role.TIME_OF_DAY), Dates::hasZone);
         if (local && options.zone == null) {
+            if (options.time == null) {
+                refuseAny(
+                        columns.free(this::holdsZonedTimes),
+                        "the time with its zone, which %s lacks. Choose one with --time"
+                                .formatted(columns.describe(time)));
+            }
             refuseAny(
                     Stream.concat(
                                     Stream.of(time, columns.of(Role.TIME_OF_DAY))
@@ -73,6 +84,9 @@ final class TimeParts {
                     columns.free(column -> body.mostly(column, value -> value.matches("(?i)[AP]M"))),
                     "AM or PM for the time. Convert the file so that they stand together"
                             + (halfDays ? "" : ", or choose with --time"));
+        }
+        if (holdsSecondsOfTheDay(timeOfDay)) {
+            refuseAny(List.of(timeOfDay), "seconds since midnight. Convert the file so that they read as 15:30:00");
         }
         if (body.mostly(timeOfDay, value -> value.matches("[0-9]{1,2}"))) {
             refuseAny(
@@ -117,7 +131,28 @@ final class TimeParts {
                 && !holdsMoments(column)
                 && !body.mostly(column, Dates::looksLikeDate);
         return !NAME_OF_A_SPAN.matcher(name).matches()
-                && (named || body.mostly(column, Dates::looksLikeTimeOfDay) || holdsBareClocks(column));
+                && (named
+                        || body.mostly(column, Dates::looksLikeTimeOfDay)
+                        || (mayBeAnything(column) && (holdsBareClocks(column) || holdsSecondsOfTheDay(column))));
+    }
+
+    private boolean mayBeAnything(int column) {
+        String name = columns.nameOf(column);
+        return name.isEmpty() || !(AccountNames.isOfRows(name) || AccountNames.isOfAnAttribute(name));
+    }
+
+    /** Such numbers lie mostly in the waking hours, none is past the day's end, and many end as no clock does. */
+    private boolean holdsSecondsOfTheDay(int column) {
+        List<String> values = body.values(column);
+        return values.stream().allMatch(value -> value.matches("[0-9]{1,5}") && Integer.parseInt(value) < DAY_SECONDS)
+                && body.mostly(column, value -> Integer.parseInt(value) >= DAY_SECONDS / 4)
+                && values.stream()
+                                .distinct()
+                                .filter(value -> !CLOCK_DIGITS
+                                        .matcher(StringUtils.leftPad(value, 6, '0'))
+                                        .matches())
+                                .count()
+                        >= CONVINCING_ENDINGS;
     }
 
     /** 153045, 1530 and 15.30 could be any numbers, unless many keep within a clock's limits or one has its zero. */
@@ -131,7 +166,6 @@ final class TimeParts {
                                 value.length() < 3 || YEAR.matcher(value).matches())) {
             return false;
         }
-        String name = columns.nameOf(column);
         int digits = values.stream().anyMatch(value -> value.length() > 4) ? 6 : 4;
         List<String> clocks = values.stream()
                 .map(value -> StringUtils.leftPad(value, digits, '0'))
@@ -142,9 +176,7 @@ final class TimeParts {
                 .count();
         boolean padded =
                 digits == 6 && clocks.equals(values) && values.stream().anyMatch(value -> value.startsWith("0"));
-        return clocks.stream().allMatch(clock -> clock.matches("([01][0-9]|2[0-3])([0-5][0-9])+"))
-                && (padded || endings >= CONVINCING_ENDINGS)
-                && (name.isEmpty() || !(AccountNames.isOfRows(name) || AccountNames.isOfAnAttribute(name)));
+        return clocks.stream().allMatch(CLOCK_DIGITS.asMatchPredicate()) && (padded || endings >= CONVINCING_ENDINGS);
     }
 
     /** A duration looks the same, so the column must be named as the date's time, or follow the date with no other name. */
@@ -189,6 +221,15 @@ final class TimeParts {
         boolean unix = columns.holdsUnixTimes(column)
                 && (name.isEmpty() || NAME_OF_A_TIME.matcher(name).matches());
         return (unix || holdsDays(column)) && !body.mostly(column, Dates::looksLikeWholeDay);
+    }
+
+    private boolean holdsZonedTimes(int column) {
+        String name = Role.plain(columns.nameOf(column));
+        return holdsMoments(column)
+                && !NAME_OF_UTC.matcher(Role.plain(columns.nameOf(time))).matches()
+                && (NAME_OF_UTC.matcher(name).matches()
+                        || (Role.TIME.isCalled(name)
+                                && (columns.holdsUnixTimes(column) || body.mostly(column, Dates::hasZone))));
     }
 
     private boolean holdsZones(int column) {

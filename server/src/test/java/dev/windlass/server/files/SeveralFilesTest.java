@@ -54,6 +54,17 @@ class SeveralFilesTest {
     }
 
     @Test
+    void aFileThatIsNamedTwiceWouldCountTwice() throws IOException {
+        Path file = Files.writeString(directory.resolve("links.csv"), "src,dst\n1,2");
+        Path link = Files.createSymbolicLink(directory.resolve("latest.csv"), file);
+
+        for (Path again : List.of(file, directory.resolve(".").resolve("links.csv"), link)) {
+            assertThatThrownBy(() -> Reading.ofFiles(List.of(file, again), LinkFile.Timing.UNIMPORTANT))
+                    .hasMessageContainingAll("links.csv", "the same file");
+        }
+    }
+
+    @Test
     void aPrefixForNoColumnIsAMistake() {
         assertThatThrownBy(() -> read("src,dst/1,2", "--id-prefix", "card=c")).hasMessageContaining("names no column");
     }

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -186,6 +187,10 @@ class TimeColumnTest {
             src,dst,registered,ts_event;1,2,2019-01-04,1710516600          | 'ts_event'    | --time ts_event
             src,dst,time,amount,zone;1,2,2024-03-15 16:30,5,Europe/Berlin  | --zone        | --zone Europe/Berlin
             src,dst,Time (EDT);1,2,2024-03-15 11:30                        | --zone        | --zone America/New_York
+            src,dst,time,time_utc;1,2,2024-03-15 16:30,2024-03-15 15:30    | 'time_utc'    | --time time_utc
+            src,dst,time,epoch;1,2,2024-03-15 16:30,1710516600             | 'epoch'       | --time epoch
+            src,dst,valid_until,at;1,2,2027-01-31,1710516600               | --time        | --time at
+            src,dst,time;1,2,24.03.15 15:30                                | --date-order  | --date-order ymd
             src,dst,time;1,2,2403151530                                    | --date-order  | --date-order ymd
             src,dst,time;1,2,24.03.15 15:30;3,4,24.03.16 15:30             | --date-order  | --date-order ymd
             """)
@@ -207,6 +212,34 @@ class TimeColumnTest {
         assertThat(Reading.timed(text, "--time-of-day", "klo").links()).first().isEqualTo("1|2|1710516600000|");
         // Numbers that go past 59 are no minutes.
         assertThat(Reading.timed(besideADate(clock, 50)).links()).hasSize(20);
+    }
+
+    @Test
+    void secondsSinceMidnightAreNeitherDroppedNorReadAsAClock() throws IOException {
+        StringBuilder text = new StringBuilder("src,dst,date,sek\n");
+        new Random(1).ints(100, 0, 86_400).forEach(second -> text.append("1,2,2024-03-15," + second + "\n"));
+
+        assertThatThrownBy(() -> Reading.timed(text.toString())).hasMessageContainingAll("'sek'", "--time-of-day none");
+        assertThatThrownBy(() -> Reading.timed(text.toString(), "--time-of-day", "sek"))
+                .hasMessageContainingAll("'sek'", "Convert the file");
+        assertThat(Reading.timed(text.toString(), "--time-of-day", "none").links())
+                .hasSize(100);
+        assertThat(Reading.timed(text + "1,2,2024-03-15,86400").links()).hasSize(101);
+    }
+
+    /** A spreadsheet's day, a day of the year, a month, and the time of a card payment with no year. */
+    @ParameterizedTest
+    @CsvSource({"45366, ms, 1", "2024075, ms, 1", "202403, ms, 1", "0315153045, s, 1000", "1015153045, s, 1000"})
+    void aFileOfNumbersThatAllCouldBeDatesNeedsItsUnit(String digits, String unit, long millis) throws IOException {
+        List<String> alike = Collections.nCopies(20, digits);
+
+        assertThatThrownBy(() -> times(alike)).hasMessageContainingAll(digits, "--time-unit");
+        assertThat(times(alike, "--time-unit", unit)).containsOnly(Long.parseLong(digits) * millis);
+    }
+
+    @Test
+    void aReplayThatPassesThroughSuchNumbersNeedsNoUnit() throws IOException {
+        assertThat(times(List.of("45366", "45367", "50000"))).containsExactly(45_366L, 45_367L, 50_000L);
     }
 
     @Test

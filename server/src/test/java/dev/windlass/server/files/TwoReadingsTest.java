@@ -73,6 +73,9 @@ class TwoReadingsTest {
             sender,receiver,account,counterparty/A Lee,B Wu,1,2 | --src and --dst | --src 3 --dst 4        | 1-2
             customer_id,card_hash,ip/c1,h1,10.0.0.1 | 'card_hash'            | --src 1 --dst 2             | c1-h1
             account,amount,time/1,50,0/2,70,0  | --src and --dst             | --src 1 --dst 2             | 1-50 2-70
+            txn_id,account_id,time/t1,7,0/t2,7,0 | --src and --dst           | --src 1 --dst 2             | t1-7 t2-7
+            account_id,city,time/1,Oslo,0/2,Oslo,0 | --src and --dst         | --src 1 --dst 2             | 1-Oslo 2-Oslo
+            src,dst,account_id,counterparty_id/DE,FR,11,12/FR,DE,12,13/DE,DE,13,11 | 'account_id' or 'counterparty_id' | --src 3 --dst 4 | 11-12 12-13 13-11
             DE,FR,11,12/FR,DE,12,13/DE,DE,13,11 | --src and --dst            | --src 3 --dst 4             | 11-12 12-13 13-11
             sender,receiver,dr,cr/B1,B2,11,12/B2,B1,12,13/B1,B1,13,11 | 'dr' or 'cr' | --src 3 --dst 4    | 11-12 12-13 13-11
             src,dst,src_type,dst_type/1,2,user,card/2,3,user,card | two kinds of id | --dst-prefix c      | 1-c2 2-c3
@@ -147,6 +150,8 @@ class TwoReadingsTest {
             src,dst,memo/1,2,"Flat 1/Mill Lane, Leeds, UK" | 1-2
             from,to,nonce,gas/a1,a2,21,22/a2,a3,22,21/a4,a5,23,24 | a1-a2 a2-a3 a4-a5
             src,dst,src_type,dst_type/1,2,person,firm/2,3,firm,firm | 1-2 2-3
+            src,dst,sent,received/a,b,11,12/b,a,12,13/a,a,13,11 | a-b b-a a-a
+            account,merchant,time/1,Lidl,0/2,Lidl,0 | 1-Lidl 2-Lidl
             0,1/1,2/2,3                        | 0-1 1-2 2-3
             src,dst/1,2/3,4/5,6/7,cash         | 1-2 3-4 5-6 7-cash
             ann,bob,card/bob,cy,wire           | ann-bob bob-cy
