@@ -43,7 +43,7 @@ class ChangedSettingsIT {
                 assertThat(statusOf(cluster, read.formatted(LAST - 9))).as(read).isEqualTo(200);
             }
             for (String read : List.of("/v1/windows/%d/links", "/v1/windows/%d/busiest")) {
-                cluster.get(0, read.formatted(LAST - 2)).problem(410, "no longer kept");
+                cluster.get(0, read.formatted(LAST - 2)).problem(410, "The raw links of window " + (LAST - 2));
                 assertThat(cluster.get(0, read.formatted(LAST - 1)).text()).contains(Integer.toString(LAST));
             }
             Caller node = cluster.node(0);

@@ -26,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param watchlists as many as fit in 900,000 bytes and 50,000 accounts
  * @param savedWatchlists the names of the others, each of which has a file
  * @param columns none for a job without records, and before format 4
+ * @param revokedTokens the hashes of revoked first tokens. In any format it may be missing, and 0.3.0 passes over it
  */
 public record Description(
         int format,
@@ -39,7 +40,8 @@ public record Description(
         List<WatchlistIndex.Inline> watchlists,
         List<WatchlistIndex.Owner> watchlistOwners,
         List<String> savedWatchlists,
-        List<ColumnPlaces.Place> columns) {
+        List<ColumnPlaces.Place> columns,
+        List<String> revokedTokens) {
     public static final int FORMAT = 4;
 
     /** Format 4 adds only the columns. Without any, the commands of 0.3.0 can go on making backups. */
@@ -47,6 +49,8 @@ public record Description(
 
     /** The stored form has it once, and not again in the commit. */
     private static final String GRACE = "grace_millis";
+
+    private static final String REVOKED = "revoked_tokens";
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -79,6 +83,7 @@ public record Description(
             if (format < 4) {
                 tree.withArrayProperty("columns");
             }
+            tree.withArrayProperty(REVOKED);
             tree.withObjectProperty("commit").set(GRACE, tree.required(GRACE));
             return MAPPER.treeToValue(tree, Description.class);
         } catch (JacksonException e) {
@@ -100,6 +105,9 @@ public record Description(
         tree.withObjectProperty("commit").remove(GRACE);
         if (format < 4) {
             tree.remove("columns");
+        }
+        if (revokedTokens.isEmpty()) {
+            tree.remove(REVOKED);
         }
         return tree;
     }

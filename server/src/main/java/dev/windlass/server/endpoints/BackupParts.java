@@ -39,7 +39,7 @@ record BackupParts(Backend backend) {
 
     record Wanted(long position) {}
 
-    void describe(Call call, Reply reply) throws IOException {
+    void describe(Call call, Reply reply) throws IOException, InterruptedException {
         call.room().take(DESCRIPTION_BYTES);
         Head head = backend.backups().head(backend.windowFor(call));
         boolean hasLists = backend.job().components().isPresent();
@@ -62,7 +62,8 @@ record BackupParts(Backend backend) {
                         .map(WatchlistIndex.InLedger::name)
                         .sorted()
                         .toList(),
-                columns);
+                columns,
+                backend.services().revocations().save());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 
@@ -95,7 +96,9 @@ record BackupParts(Backend backend) {
             watchlists.check();
             return new DenyList.Entries(description.denyList(), description.denyPrefixes()).checked();
         });
+        backend.services().revocations().requireSpared(call.user(), description.revokedTokens());
         backend.backups().beginRestore(backupId(call), description.head());
+        backend.services().revocations().restore(description.revokedTokens());
         if (!description.watchlists().isEmpty()) {
             backend.services().watchlists().restore(watchlists, () -> restoredWindow(call));
         }

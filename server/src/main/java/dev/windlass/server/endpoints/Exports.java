@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
 import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.read.InputReader;
 import dev.windlass.server.http.Call;
@@ -92,7 +93,14 @@ record Exports(Backend backend) {
             LinksCsv csv = LinksCsv.ofExport(csvOf(window, reply));
             backend.engine().readInput(window, csv::write);
             csv.flush();
+        } catch (EngineException e) {
+            throw e.reason() == EngineException.Reason.NO_LONGER_KEPT ? linksExpired(window) : e;
         }
+    }
+
+    /** The window's results may still be there. */
+    static Problem linksExpired(long window) {
+        return new Problem(410, "The raw links of window " + window + " have expired, and are no longer kept");
     }
 
     /** Gets the memory for an export's pages and its seat in the cluster, before anything is sent. */

@@ -5,7 +5,6 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.read.InputReader;
 import dev.windlass.server.http.Call;
-import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.links.LinkCounter;
 import dev.windlass.server.text.Numbers;
@@ -37,7 +36,7 @@ final class Hubs {
         long window = backend.windowInPath(call);
         long links = backend.engine().summary(window, Duration.ZERO).records();
         if (window < backend.engine().kept().firstInput()) {
-            throw new Problem(410, "The raw links of window " + window + " have expired, and are no longer kept");
+            throw Exports.linksExpired(window);
         }
         reply.json(new Busiest(
                 window,

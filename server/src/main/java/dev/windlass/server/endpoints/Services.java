@@ -5,9 +5,11 @@ import dev.windlass.engine.platform.Scratch;
 import dev.windlass.server.lists.DeniedCounts;
 import dev.windlass.server.lists.DenyList;
 import dev.windlass.server.lists.Watchlists;
+import dev.windlass.server.security.Revocations;
 
 /** What the calls on links need besides the engine. */
-public record Services(DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, Scratch scratch) {
+public record Services(
+        DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, Revocations revocations, Scratch scratch) {
     public static Services on(Platform platform) {
         DenyList denyList = new DenyList(platform.metadata(), DenyList.LEASE);
         return new Services(
@@ -15,6 +17,7 @@ public record Services(DenyList denyList, DeniedCounts deniedCounts, Watchlists 
                 new DeniedCounts(platform.metadata(), denyList, () ->
                         (int) platform.lineup().get().nodes().count()),
                 new Watchlists(platform.metadata(), platform.ledgers()),
+                new Revocations(platform.metadata()),
                 platform.scratch());
     }
 }

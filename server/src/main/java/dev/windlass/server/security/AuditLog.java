@@ -8,10 +8,12 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,11 +34,19 @@ final class AuditLog {
 
     /** Each has a log of its own, so that a flood of one kind cannot push out the records of another. */
     enum Kind {
-        READ,
-        INGEST,
+        /** A day gives an operator the time to ship them. Keeping all would soon stop a busy service for good. */
+        READ(Duration.ofDays(1)),
+        INGEST(Duration.ZERO),
         /** Every change but input. These alone are synced, and are kept for their full time whatever they take. */
-        ADMIN,
-        REFUSED;
+        ADMIN(ChronoUnit.MILLENNIA.getDuration()),
+        REFUSED(Duration.ZERO);
+
+        /** No younger line is deleted to make room. */
+        private final Duration safeAge;
+
+        Kind(Duration safeAge) {
+            this.safeAge = safeAge;
+        }
 
         String word() {
             return name().toLowerCase(Locale.ROOT);
@@ -73,7 +83,7 @@ final class AuditLog {
         try {
             byte[] json = line.toJson(clock.instant(), lostBefore);
             files.append(json, kind == Kind.ADMIN);
-            if (kind == Kind.ADMIN && line.token() != null) {
+            if (!kind.safeAge.isZero() && line.token() != null) {
                 bytesTodayByToken.merge(line.token().name(), (long) json.length, Long::sum);
             }
             return true;
@@ -134,7 +144,9 @@ final class AuditLog {
             Instant lastLine = Instant.ofEpochMilli(file.lastModified());
             if (lastLine.isBefore(oldestKept)) {
                 LOG.info("The audit log's file {} is older than --audit-keep, and is deleted", file.getName());
-            } else if (excess > 0 && kind != Kind.ADMIN) {
+            } else if (excess > 0
+                    && (kind.safeAge.isZero()
+                            || lastLine.isBefore(clock.instant().minus(kind.safeAge)))) {
                 onLoss.accept(kind.word(), "size");
                 crowding.warn("The audit log '%s' has reached --audit-size %s, so its lines up to %s are deleted early"
                         .formatted(kind.word(), Sizes.format(options.bytes), lastLine));

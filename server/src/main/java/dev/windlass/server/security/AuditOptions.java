@@ -15,7 +15,8 @@ public final class AuditOptions {
             names = "--audit-size",
             paramLabel = "SIZE",
             converter = Size.class,
-            description = "The disk space of each audit log. Changes are never deleted to make room. Default: 1g.")
+            description =
+                    "The disk space of each audit log. No change, and no read of the last day, is deleted to make room. Default: 1g.")
     long bytes = 1 << 30;
 
     static final class Size implements ITypeConverter<Long> {

@@ -44,12 +44,14 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                     "This call needs the role %s, which %s lacks".formatted(role.get(), token.name()));
         }
         Optional<Kind> kind = kindOf(arrival);
+        if (role.equals(Optional.of(Role.READ))
+                && audit.apply(kind.orElseThrow()).isFullFor(token)) {
+            throw new Problem(
+                    503,
+                    "This node's audit log '%s' has reached --audit-size, and %s has had its part of it for today"
+                            .formatted(kind.orElseThrow().word(), token.name()));
+        }
         if (kind.equals(Optional.of(Kind.ADMIN))) {
-            if (arrival.access() != Access.ADMIN && audit.apply(Kind.ADMIN).isFullFor(token)) {
-                throw new Problem(
-                        503,
-                        "This node's audit log of changes has reached --audit-size, so this token changes no more watchlists today");
-            }
             announceChange(new AuditLine(arrival, token, null));
         }
         return new Watched(arrival, token, kind);

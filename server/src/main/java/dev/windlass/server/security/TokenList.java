@@ -92,6 +92,24 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
         return list;
     }
 
+    /** Returns the hashes of the first tokens that have been revoked or replaced. */
+    List<String> revokedFirst() {
+        return adopted.stream()
+                .filter(hash ->
+                        tokens.stream().noneMatch(token -> token.sha256().equals(hash)))
+                .toList();
+    }
+
+    /** Revokes first tokens by their hashes, also those that no node has brought yet. */
+    TokenList withoutFirst(List<String> hashes) {
+        return new TokenList(
+                FORMAT,
+                tokens.stream()
+                        .filter(token -> !hashes.contains(token.sha256()))
+                        .toList(),
+                Stream.concat(adopted.stream(), hashes.stream()).distinct().toList());
+    }
+
     private List<Token> others(String name) {
         return tokens.stream().filter(token -> !token.name().equals(name)).toList();
     }

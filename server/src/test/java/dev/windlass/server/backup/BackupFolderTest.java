@@ -41,6 +41,7 @@ class BackupFolderTest {
             List.of(),
             List.of(),
             List.of("case"),
+            List.of(),
             List.of());
 
     private BackupFolder folder;

@@ -14,6 +14,7 @@ import dev.windlass.server.lists.Attempts;
 import dev.windlass.server.lists.DeniedCounts;
 import dev.windlass.server.lists.DenyList;
 import dev.windlass.server.lists.Watchlists;
+import dev.windlass.server.security.Revocations;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.MemoryLedgers;
 import dev.windlass.server.support.MemoryMetadata;
@@ -81,6 +82,7 @@ abstract class ServedInMemory {
                 denyList,
                 new DeniedCounts(metadata, denyList, () -> 1),
                 new Watchlists(metadata, new MemoryLedgers()),
+                new Revocations(metadata),
                 new MemoryScratch()));
         backend.attach(new Attempts(metadata));
         engine = new MemoryEngine(SETTINGS, JobPlan.of(job, Map.of()));

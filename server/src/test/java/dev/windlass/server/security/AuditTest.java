@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Guard.Arrival;
 import dev.windlass.server.http.Guard.Visit;
-import dev.windlass.server.http.Problem;
 import dev.windlass.server.security.AuditLog.Kind;
 import dev.windlass.server.support.Caller;
 import java.io.File;
@@ -138,7 +136,7 @@ class AuditTest {
         while (!logs.get(Kind.ADMIN).isFull()) {
             bodies.add(random.longs(500).boxed().toList().toString());
             for (int call = 0; call <= 8; call++) {
-                Visit visit = admit(call == 0 ? Access.OWN_LISTS : Access.READ, "/");
+                Visit visit = admit(call == 0 ? Access.OWN_LISTS : Access.INGEST, "/");
                 visit.onJsonBody(bodies.getLast().getBytes(UTF_8));
                 visit.beforeSending();
             }
@@ -147,34 +145,35 @@ class AuditTest {
 
         assertRefused(503, () -> admit(Access.OWN_LISTS, "/v1/watchlists/a/add"));
         admit(Access.ADMIN, "/v1/tokens/bob/revoke").beforeSending();
-        assertThat(losses).containsOnly("read size");
+        assertThat(losses).containsOnly("ingest size");
         assertThat(linesOf("admin").stream()
                         .filter(line -> line.has("body") && !line.get("status").isNull())
                         .map(line -> line.get("body").asString()))
                 .containsExactlyElementsOf(bodies);
     }
 
-    /** Refusing the flood would be right too. */
     @Test
-    @KnownBug(fails = "the targets in the log of reads")
-    void aTokenCannotPushItsEarlierReadOutOfTheLog() throws IOException, InterruptedException {
+    void aTokenCannotPushItsEarlierReadOutOfTheLogWithinADay() throws IOException, InterruptedException {
         admit(Access.READ, "/v1/accounts/7").beforeSending();
         Random random = new Random(1);
-        try {
+
+        assertRefused(503, () -> {
             for (int call = 0; call < 200; call++) {
                 admit(Access.READ, "/v1/lookup?" + random.longs(150).boxed().toList())
                         .beforeSending();
                 tidy();
             }
-        } catch (Problem refusal) {
-            assertThat(refusal.status()).isIn(429, 503);
-        }
+        });
 
-        assertThat(linesOf("read").stream()
-                        .map(line -> line.get("target").asString().split("\\?", -1)[0])
-                        .distinct())
-                .as("the targets in the log of reads")
-                .contains("/v1/accounts/7");
+        assertThat(linesOf("read").getFirst().get("target").asString()).isEqualTo("/v1/accounts/7");
+        assertThat(losses).isEmpty();
+        guard.admit(new Arrival(Access.READ, "here", "GET", "/v1/accounts/8", "Bearer " + otherSecret, null));
+        admit(Access.ADMIN, "/v1/tokens/bob/revoke");
+
+        now = now.plus(Duration.ofDays(2));
+        tidy();
+        assertThat(losses).containsOnly("read size");
+        assertThat(logs.get(Kind.READ).isFull()).isFalse();
     }
 
     @Test

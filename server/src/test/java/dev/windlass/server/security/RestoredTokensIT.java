@@ -2,7 +2,6 @@ package dev.windlass.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
@@ -19,7 +18,6 @@ class RestoredTokensIT {
     private Path directory;
 
     @Test
-    @KnownBug(fails = "the answer to the revoked token")
     void aRevokedFirstTokenStaysRevokedAfterARestoreWithTheSameCredentials() throws IOException {
         Path original = Files.createDirectory(directory.resolve("original"));
         Path restored = directory.resolve("restored");
@@ -40,9 +38,8 @@ class RestoredTokensIT {
                 RunningCluster.create(restored, 1, "--secure", "--for-backup", backup.toString())) {
             windlass(cluster, "restore", backup);
 
-            assertThat(lookUp(cluster, revoked))
-                    .as("the answer to the revoked token")
-                    .isEqualTo(401);
+            RunningCluster.await("the token's refusal", () -> lookUp(cluster, revoked) == 401);
+            assertThat(lookUp(cluster, firstToken(cluster, "admin"))).isEqualTo(200);
         }
     }
 

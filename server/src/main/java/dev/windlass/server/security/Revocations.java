@@ -1,0 +1,41 @@
+package dev.windlass.server.security;
+
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.User;
+import java.util.List;
+import java.util.Optional;
+
+/** Carries the revocations of first tokens through a backup. A new cluster with the old credentials takes those in again. */
+public final class Revocations {
+    private final TokenRegister register;
+
+    public Revocations(Metadata metadata) {
+        register = new TokenRegister(metadata);
+    }
+
+    /** Returns the revoked tokens' hashes. */
+    public List<String> save() throws InterruptedException {
+        return register.read().revokedFirst();
+    }
+
+    /** Refuses a restore that would shut out the one who runs it, and so perhaps every administrator. */
+    public void requireSpared(User caller, List<String> hashes) throws InterruptedException {
+        if (hashes.size() > TokenList.MAX_TOKENS || !hashes.stream().allMatch(hash -> hash.matches("[0-9a-f]{64}"))) {
+            throw Problem.badRequest("The backup's list of revoked tokens is damaged");
+        }
+        Optional<Token> own = Optional.ofNullable(caller.name()).flatMap(register.read()::named);
+        if (own.isPresent() && hashes.contains(own.get().sha256())) {
+            throw new Problem(
+                    409,
+                    "The token %s had been revoked when the backup was made. Create another with the role admin, and restore with that"
+                            .formatted(caller.name()));
+        }
+    }
+
+    public void restore(List<String> hashes) throws InterruptedException {
+        if (!hashes.isEmpty()) {
+            register.update(list -> list.withoutFirst(hashes));
+        }
+    }
+}
