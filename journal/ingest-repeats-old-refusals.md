@@ -13,3 +13,5 @@ New keys for the whole batch would count its accepted links twice. To send the r
 **Test.** `IngestAgainIT.linksThatAreNoLongerDeniedGoInOnceHoweverTheFilesAreNamed`.
 
 **Cost.** Two reads of the deny-list when a verdict first names an entry. A token without `read` is only told that the verdicts may be old. If the first key added nothing to a window that is still open, it is forgotten after an hour, and a third run then counts the freed links again in `links`, which changes no label. For that reason a job's records are not sent again.
+
+**Later.** [Keys that last](keys-forgotten-too-soon.md) replaced the reads of the deny-list, and removed these costs.

@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,7 +20,8 @@ import tools.jackson.core.json.JsonWriteFeature;
 /**
  * Encoded links and their idempotency key. It never changes, so however often it is sent, its links count once.
  *
- * <p>A key is 1 to 128 printable ASCII characters, and must never be used for other links. A body holds up to 16 MiB.
+ * <p>A key is 1 to 128 printable ASCII characters, and must never be used for other links in the same {@linkplain #inTurn turn}.
+ * A body holds up to 16 MiB.
  */
 public final class Batch {
     /** This many links always fit, whatever their ids. */
@@ -35,9 +37,10 @@ public final class Batch {
     private final @Nullable Long untilTime;
     private final boolean countsDenied;
     private final @Nullable Long heldTime;
+    private final @Nullable Turn turn;
 
     private Batch(String key, String contentType, byte[] body, @Nullable Long untilTime) {
-        this(key, contentType, body, untilTime, false, null);
+        this(key, contentType, body, untilTime, false, null, null);
     }
 
     private Batch(
@@ -46,7 +49,8 @@ public final class Batch {
             byte[] body,
             @Nullable Long untilTime,
             boolean countsDenied,
-            @Nullable Long heldTime) {
+            @Nullable Long heldTime,
+            @Nullable Turn turn) {
         if (!key.matches("[!-~]{1,128}")) {
             throw new IllegalArgumentException("A key is 1 to 128 printable ASCII characters, with no space");
         }
@@ -56,6 +60,7 @@ public final class Batch {
         this.untilTime = untilTime;
         this.countsDenied = countsDenied;
         this.heldTime = heldTime;
+        this.turn = turn;
     }
 
     /** Encodes links. Equal lists give equal bytes, so a batch can be built again after a crash. */
@@ -139,12 +144,12 @@ public final class Batch {
      * manual clock, and lets a backfill send many sparse windows at once.
      */
     public Batch acceptedUntil(long time) {
-        return new Batch(key, contentType, body, time, countsDenied, heldTime);
+        return new Batch(key, contentType, body, time, countsDenied, heldTime, turn);
     }
 
     /** Returns the same batch, whose verdict also tells which entries of the deny-list have denied how many of its links. */
     public Batch countingDenied() {
-        return new Batch(key, contentType, body, untilTime, true, heldTime);
+        return new Batch(key, contentType, body, untilTime, true, heldTime, turn);
     }
 
     /**
@@ -152,7 +157,15 @@ public final class Batch {
      * the watermark. The cluster could otherwise keep the batch waiting for room that only the close of that window frees.
      */
     public Batch holding(long time) {
-        return new Batch(key, contentType, body, untilTime, countsDenied, time);
+        return new Batch(key, contentType, body, untilTime, countsDenied, time, turn);
+    }
+
+    /**
+     * Returns the same batch, whose verdict the cluster keeps until a batch with a higher turn takes the key. That one counts as new,
+     * and this one then gets a 409.
+     */
+    public Batch inTurn(Turn given) {
+        return new Batch(key, contentType, body, untilTime, countsDenied, heldTime, given);
     }
 
     public String key() {
@@ -160,12 +173,16 @@ public final class Batch {
     }
 
     Call call() {
-        return new Call(
-                        "POST",
-                        "/v1/links",
-                        Map.of("Content-Type", contentType, "Idempotency-Key", key),
-                        body,
-                        Duration.ZERO)
+        return callTo("/v1/links");
+    }
+
+    Call callTo(String path) {
+        Map<String, String> headers = new HashMap<>(Map.of("Content-Type", contentType, "Idempotency-Key", key));
+        if (turn != null) {
+            headers.put("Windlass-Turn", Long.toString(turn.number()));
+            headers.put("Windlass-Memo", turn.memo());
+        }
+        return new Call("POST", path, headers, body, Duration.ZERO)
                 .with("until", untilTime)
                 .with("denied", countsDenied ? "counts" : null)
                 .withHeldTime(heldTime);

@@ -1,7 +1,6 @@
 package dev.windlass.client;
 
 import java.io.InputStream;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -42,8 +41,13 @@ public final class JobClient {
      * @param untilTime as in {@link Batch#acceptedUntil}, or null
      */
     public Verdict send(String key, byte[] csv, @Nullable Long untilTime) {
-        Map<String, String> headers = Map.of("Content-Type", "text/csv", "Idempotency-Key", key);
-        return sender.apply(new Call("POST", "/v1/records", headers, csv, Duration.ZERO).with("until", untilTime));
+        Batch records = Batch.ofCsv(key, csv);
+        return send(untilTime == null ? records : records.acceptedUntil(untilTime));
+    }
+
+    /** Sends records from {@link Batch#ofCsv}, under a header as above. */
+    public Verdict send(Batch records) {
+        return sender.apply(records.callTo("/v1/records"));
     }
 
     /** Returns a store as CSV under a header. Reading throws if the reply is cut short. */

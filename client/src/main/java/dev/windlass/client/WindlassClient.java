@@ -83,6 +83,11 @@ public final class WindlassClient implements AutoCloseable {
         return automaticHold.during(batch, attempts -> transport.json(attempts, Verdict.class));
     }
 
+    /** Returns the {@linkplain Batch#inTurn turn} whose verdict a key holds. Its number is 0 if there is none. */
+    public Turn turnOf(String key) {
+        return transport.json(Call.get("/v1/keys/" + Call.escape(key)), Turn.class);
+    }
+
     /**
      * Returns a writer that gathers single links into batches.
      *

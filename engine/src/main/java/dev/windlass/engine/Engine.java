@@ -22,6 +22,9 @@ public interface Engine {
      */
     Verdict submit(Submission submission);
 
+    /** Returns the turn whose verdict a key holds, or {@link Turn#NONE}. */
+    Turn turnOf(String key);
+
     /** Notes that a batch has begun to arrive, so that due windows stay open for it. It does not block. */
     BatchArrival expectBatch(String key);
 

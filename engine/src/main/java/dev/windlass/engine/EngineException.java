@@ -23,7 +23,9 @@ public final class EngineException extends RuntimeException {
         /** The call needs more memory than a node can give to one. */
         TOO_LARGE,
         /** The change was not made, because another may have come in between. Ask again, if it is still wanted. */
-        OVERTAKEN
+        OVERTAKEN,
+        /** A submission with a higher turn has taken the key. */
+        TURN_PASSED
     }
 
     private final Reason reason;

@@ -91,6 +91,11 @@ public final class Node implements Engine {
         return gateway.expect(key, this::requireFit);
     }
 
+    @Override
+    public Turn turnOf(String key) {
+        return gateway.turnOf(key);
+    }
+
     private void requireFit(Submission submission) {
         Rows records = submission.records();
         if (records.width() != context.catalog().job().inputWidth() || records.encodedBytes() > Submission.MAX_BYTES) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param untilTime on the manual clock, records before this time are not too far in the future, however far they are
  * @param reading a positive hash of how the request became these records, by rules that a later release or job may change
  * @param heldTime the sender keeps the window of this time open until it has the verdict, whatever windows the records are for
+ * @param turn null if the key may expire
  */
 public record Submission(
         String key,
@@ -21,12 +22,13 @@ public record Submission(
         byte[] note,
         long untilTime,
         int reading,
-        @Nullable Long heldTime) {
+        @Nullable Long heldTime,
+        @Nullable Turn turn) {
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
 
     /** Creates a submission with the usual limit on future records. */
     public Submission(String key, long fingerprint, Rows records, byte[] note) {
-        this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING, null);
+        this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING, null, null);
     }
 }

@@ -1,30 +1,57 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.api.Keys;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.state.CarriedState;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A key's verdict. Part of the stored format.
  *
  * @param decidedAt by the clock of its partition's {@link Decisions}
- * @param lastWindow the latest window that the submission added to, or {@link CarriedState#NO_WINDOW}
+ * @param lastWindow the latest window that the submission added to, or {@link CarriedState#NO_WINDOW}. The verdict is kept
+ *     until that one is published, so one with a turn has {@link #FOR_GOOD}.
  */
-record Decision(String key, long fingerprint, long decidedAt, long lastWindow, Verdict verdict) {
+record Decision(
+        String key,
+        long fingerprint,
+        long decidedAt,
+        long lastWindow,
+        Verdict verdict,
+        @Nullable Turn turn) {
+    static final long FOR_GOOD = Long.MAX_VALUE;
+
+    private static final Comparator<Decision> ORDER = Comparator.<Decision>comparingLong(
+                    decision -> decision.turnOrNone().number())
+            .thenComparingLong(Decision::decidedAt);
+
     /** Picks a key's partition, and its place in a {@link Run}. Part of the stored format. */
     static long hashOf(String key) {
         byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
         return Keys.hash(bytes, 0, bytes.length);
     }
 
-    /** Of two verdicts on one key, the earlier had expired. */
+    /** Of two verdicts on one key, the earlier had expired or had its turn. */
     static Decision later(Decision one, Decision other) {
-        return one.decidedAt >= other.decidedAt ? one : other;
+        return ORDER.compare(one, other) >= 0 ? one : other;
+    }
+
+    Turn turnOrNone() {
+        return turn == null ? Turn.NONE : turn;
+    }
+
+    /** Is positive if a submission's turn is after this one. It is 0 if either has none, which leaves the key with its verdict. */
+    int orderOf(Submission submission) {
+        Turn other = submission.turn();
+        return turn == null || other == null ? 0 : Long.compare(other.number(), turn.number());
     }
 
     /** Returns the size of the parts that have no fixed one. */
     int variableBytes() {
-        return key.length() + verdict.note().length;
+        return key.length() + verdict.note().length + turnOrNone().memo().length();
     }
 }

@@ -1,5 +1,7 @@
 package dev.windlass.engine.ingest;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
@@ -67,7 +69,9 @@ final class Decisions implements AutoCloseable {
 
     void add(Decision decision) {
         clockOffset += Math.max(0, decision.decidedAt() - now());
-        Decision replaced = recent.put(decision.key(), decision);
+        // This keeps them in the order of their age.
+        Decision replaced = recent.remove(decision.key());
+        recent.put(decision.key(), decision);
         recentBytes += bytesOf(decision) - (replaced == null ? 0 : bytesOf(replaced));
     }
 
@@ -78,12 +82,10 @@ final class Decisions implements AutoCloseable {
         if (recentBytes <= room.recentBytesPerPartition()) {
             return false;
         }
-        List<Decision> moved = recent();
-        runs.add(moved, expiry);
-        for (Decision decision : moved) {
-            recent.remove(decision.key());
-            recentBytes -= bytesOf(decision);
-        }
+        // A run expires whole, so those that never do get their own.
+        Map<Boolean, List<Decision>> byKind =
+                recent.values().stream().collect(partitioningBy(decision -> decision.turn() != null));
+        byKind.values().stream().filter(kind -> !kind.isEmpty()).forEach(kind -> moveToRun(kind, expiry));
         return true;
     }
 
@@ -104,6 +106,16 @@ final class Decisions implements AutoCloseable {
     @Override
     public void close() {
         runs.close();
+    }
+
+    private void moveToRun(List<Decision> moved, Expiry expiry) {
+        runs.add(moved, expiry);
+        for (Decision decision : moved) {
+            // A higher turn may have taken the key during the write.
+            if (recent.remove(decision.key(), decision)) {
+                recentBytes -= bytesOf(decision);
+            }
+        }
     }
 
     private void keepRuns() {

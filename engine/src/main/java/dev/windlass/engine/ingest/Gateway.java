@@ -3,6 +3,7 @@ package dev.windlass.engine.ingest;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.protocol.ClusterView;
@@ -40,6 +41,11 @@ public final class Gateway {
 
     public Verdict submit(Submission submission) {
         return submit(new Outstanding.Call(), submission);
+    }
+
+    public Turn turnOf(String key) {
+        ReadTurn request = new ReadTurn(partitionOf(key), key);
+        return node.fibers().enter(() -> node.router().callOwner(request.partition(), request));
     }
 
     /** Notes a batch's first byte. {@code check} throws for a submission that must not go on. It does not block. */

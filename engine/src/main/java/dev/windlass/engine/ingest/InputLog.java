@@ -6,6 +6,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.log.Attachment;
@@ -130,21 +131,46 @@ public final class InputLog implements AutoCloseable {
     /** Returns the verdict on a submission once it is durable. */
     public Verdict submit(Submission submission) {
         Decision decision = decisions.find(submission.key());
-        if (decision != null) {
+        if (decision != null && decision.orderOf(submission) == 0) {
             admission.outstanding().noteLogged(submission.key(), List.of());
-        } else {
+        }
+        while (decision == null || decision.orderOf(submission) > 0) {
             InFlight earlier = inFlight.get(submission.key());
-            CompletableFuture<Decision> logged = earlier == null ? decide(submission) : earlier.logged();
-            if (!node.fibers().awaitDone(logged, Router.RESEND_MILLIS)) {
-                throw EngineException.unavailable("Node " + node.id() + " is still trying to log the request");
+            if (earlier == null) {
+                decision = awaitLogged(decide(submission));
+            } else {
+                Decision _ = awaitLogged(earlier.logged());
+                decision = decisions.find(submission.key());
             }
-            decision = node.fibers().await(logged);
+        }
+        if (decision.orderOf(submission) < 0) {
+            throw new EngineException(
+                    EngineException.Reason.TURN_PASSED,
+                    "The idempotency key has gone on to turn "
+                            + decision.turnOrNone().number());
         }
         if (decision.fingerprint() != submission.fingerprint()) {
             throw new EngineException(
                     EngineException.Reason.KEY_REUSED, "The idempotency key has been used for another request");
         }
         return decision.verdict();
+    }
+
+    /** Returns the turn whose verdict a key holds, once any that is being logged is durable. */
+    public Turn turnOf(String key) {
+        InFlight earlier = inFlight.get(key);
+        if (earlier != null) {
+            Decision _ = awaitLogged(earlier.logged());
+        }
+        Decision decision = decisions.find(key);
+        return decision == null ? Turn.NONE : decision.turnOrNone();
+    }
+
+    private Decision awaitLogged(CompletableFuture<Decision> logged) {
+        if (!node.fibers().awaitDone(logged, Router.RESEND_MILLIS)) {
+            throw EngineException.unavailable("Node " + node.id() + " is still trying to log the request");
+        }
+        return node.fibers().await(logged);
     }
 
     /** Returns the window before which no more input will ever be added here. */

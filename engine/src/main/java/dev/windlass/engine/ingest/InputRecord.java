@@ -14,6 +14,13 @@ record InputRecord(Decision decision, List<Part> accepted) {
         long lastWindow =
                 accepted.isEmpty() ? CarriedState.NO_WINDOW : accepted.getLast().lastWindow();
         return new InputRecord(
-                new Decision(submission.key(), submission.fingerprint(), decidedAt, lastWindow, verdict), accepted);
+                new Decision(
+                        submission.key(),
+                        submission.fingerprint(),
+                        decidedAt,
+                        submission.turn() == null ? lastWindow : Decision.FOR_GOOD,
+                        verdict,
+                        submission.turn()),
+                accepted);
     }
 }

@@ -16,13 +16,14 @@ record Merge(List<Run> runs) {
     /** A run expires with its last verdict. So it spans at most this share of the time for which keys are kept. */
     private static final int SPAN_DIVISOR = 4;
 
-    /** Prefers the lowest level. Old runs, which wait for their windows, are merged whatever time they span. */
+    /** Prefers the lowest level. Old runs, which wait for their windows, and lasting ones are merged whatever time they span. */
     static Optional<Merge> choose(Collection<Run> all, long retentionMillis, Expiry expiry) {
         List<Run> sorted = all.stream()
                 .filter(Run::isLoaded)
                 .sorted(Comparator.comparing(
                         Run::name,
-                        Comparator.comparingInt(Attachment.Verdicts::level)
+                        Comparator.comparing(Merge::isLasting)
+                                .thenComparingInt(Attachment.Verdicts::level)
                                 .thenComparingLong(Attachment.Verdicts::newestAt)))
                 .toList();
         for (int from = 0; from + RUNS <= sorted.size(); from++) {
@@ -30,12 +31,18 @@ record Merge(List<Run> runs) {
             Attachment.Verdicts first = merge.runs.getFirst().name();
             Attachment.Verdicts last = merge.runs.getLast().name();
             if (first.level() == last.level()
-                    && (expiry.isOld(last.newestAt())
+                    && isLasting(first) == isLasting(last)
+                    && (isLasting(last)
+                            || expiry.isOld(last.newestAt())
                             || last.newestAt() - first.oldestAt() <= retentionMillis / SPAN_DIVISOR)) {
                 return Optional.of(merge);
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean isLasting(Attachment.Verdicts run) {
+        return run.lastWindow() == Decision.FOR_GOOD;
     }
 
     int level() {

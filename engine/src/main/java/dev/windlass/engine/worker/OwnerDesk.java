@@ -2,7 +2,6 @@ package dev.windlass.engine.worker;
 
 import dev.windlass.api.Query;
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.Verdict;
 import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
@@ -10,6 +9,7 @@ import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Intake;
 import dev.windlass.engine.ingest.ReadInput;
+import dev.windlass.engine.ingest.ReadTurn;
 import dev.windlass.engine.ingest.Submit;
 import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.memory.Reservation;
@@ -67,8 +67,12 @@ final class OwnerDesk {
         Intake intake = new Intake(node, partitions.admission().outstanding());
         node.rpc().serveThrough(intake, Submit.class, (request, room) -> {
             intake.awaitRoom(request, room);
-            return desk.submit(request);
+            return desk.inputOf(request.partition()).submit(request.submission());
         });
+        node.rpc()
+                .serve(
+                        ReadTurn.class,
+                        request -> desk.inputOf(request.partition()).turnOf(request.key()));
         node.rpc().serve(ReadInput.class, request -> desk.bulkReads.call(() -> desk.readInput(request)));
         node.rpc()
                 .serve(
@@ -94,12 +98,12 @@ final class OwnerDesk {
         return room;
     }
 
-    private Verdict submit(Submit request) {
-        InputLog log = partitions.restored(request.partition(), Partition::input);
+    private InputLog inputOf(int partition) {
+        InputLog log = partitions.restored(partition, Partition::input);
         if (!view.isInContact()) {
             throw EngineException.unavailable("Node " + node.id() + " is not in contact with a coordinator");
         }
-        return log.submit(request.submission());
+        return log;
     }
 
     private ReadInput.Page readInput(ReadInput request) {

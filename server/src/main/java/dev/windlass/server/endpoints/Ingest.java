@@ -5,6 +5,7 @@ import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
@@ -19,6 +20,7 @@ import dev.windlass.server.text.Times;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpStatus;
@@ -66,8 +68,9 @@ record Ingest(Backend backend) {
 
     private void submit(Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder)
             throws InterruptedException {
-        String key = call.header(KEY_HEADER, Ingest::checkKey)
-                .orElseGet(() -> UUID.randomUUID().toString());
+        Optional<String> givenKey = call.header(KEY_HEADER, Ingest::checkKey);
+        String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
+        Turn turn = Turns.of(call, givenKey.isPresent()).orElse(null);
         // A link in microseconds would let a watermark in microseconds through.
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
         Long heldTime = call.header(HOLDING_HEADER, Times::parseMillis).orElse(null);
@@ -90,7 +93,8 @@ record Ingest(Backend backend) {
                     now.note(),
                     until,
                     batch.reading(),
-                    heldTime));
+                    heldTime,
+                    turn));
         }
         if (!batch.isCoveredBy(verdict)) {
             throw new Problem(422, READ_OTHERWISE);
@@ -201,7 +205,7 @@ record Ingest(Backend backend) {
         return !key.isEmpty() && key.length() <= MAX_KEY_BYTES;
     }
 
-    private static String checkKey(String key) {
+    static String checkKey(String key) {
         if (!isKey(key)) {
             throw new IllegalArgumentException("it has " + key.length() + " bytes, and needs 1 to " + MAX_KEY_BYTES);
         }

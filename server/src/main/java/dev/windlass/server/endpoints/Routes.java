@@ -82,6 +82,7 @@ public final class Routes {
                 post("/v1/records", INGEST, writes, sameCluster.guarding(ingest::records))
                         .taking("until")
                         .withBody(),
+                get("/v1/keys/{key}", INGEST, lookups, sameCluster.guarding(new Turns(backend)::describe)),
                 get("/v1/job", ANY_ROLE, controls, jobs::describe),
                 post("/v1/job/cancel", ADMIN, controls, jobs::cancel),
                 post("/v1/job/resume", ADMIN, controls, jobs::resume),

@@ -30,7 +30,7 @@ public final class Problem extends RuntimeException {
         int status = switch (failure.reason()) {
             case TOO_FAR_AHEAD -> 400;
             case NOT_PUBLISHED -> 404;
-            case WRONG_CLOCK, CANNOT_RESTORE -> 409;
+            case WRONG_CLOCK, CANNOT_RESTORE, TURN_PASSED -> 409;
             case NO_LONGER_KEPT -> 410;
             case TOO_LARGE -> 413;
             case KEY_REUSED -> 422;

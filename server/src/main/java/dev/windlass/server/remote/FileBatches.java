@@ -1,7 +1,5 @@
 package dev.windlass.server.remote;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
 import dev.windlass.components.link.LinkEnd;
@@ -10,7 +8,6 @@ import dev.windlass.server.files.FileLinks;
 import dev.windlass.server.files.SortedRows;
 import dev.windlass.server.text.LinksCsv;
 import java.io.ByteArrayOutputStream;
-import java.util.List;
 
 /**
  * Cuts a file's links into batches. The cuts and the keys depend only on the links and the windows' length, never on
@@ -26,23 +23,7 @@ final class FileBatches {
     private static final int STEP_LINKS = 2_048;
 
     /** Links in the layout of {@link FileLinks}, in the order of their windows. */
-    record Cut(String key, Rows links, long firstWindow, long lastWindow) {
-        Batch encode() {
-            return links.hasBytes() ? Batch.ofCsv(key, csv(links)) : Batch.ofIntegers(key, triples(links));
-        }
-
-        /** Returns some of the links, under a key that follows from this one and from which they are. */
-        Cut only(List<Integer> rows) {
-            Rows some = new Rows(FileLinks.WIDTH, rows.size());
-            HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
-            for (int row : rows) {
-                some.addCopy(links, row);
-                hash.putInt(row);
-            }
-            return new Cut(
-                    key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong()), some, firstWindow, lastWindow);
-        }
-    }
+    record Cut(String key, Rows links, long firstWindow, long lastWindow) {}
 
     private final SortedRows links;
     private final Horizon horizon;
@@ -74,6 +55,11 @@ final class FileBatches {
             horizon.note(window, rows.size() - before, links.size());
         }
         return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
+    }
+
+    static Batch encode(String key, Rows links) {
+        return (links.hasBytes() ? Batch.ofCsv(key, csv(links)) : Batch.ofIntegers(key, triples(links)))
+                .countingDenied();
     }
 
     private static long[] triples(Rows links) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import dev.windlass.api.Rows;
+import dev.windlass.client.Batch;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the records of any job through a {@link Pipeline}. Batches and their keys depend only on the records, their
@@ -26,7 +26,7 @@ public final class RecordUpload implements AutoCloseable {
 
     private static final int MAX_WINDOWS = 1_024;
 
-    private final WindlassClient client;
+    private final Rejudging sender;
     private final InputColumns input;
     private final BiConsumer<String, Verdict.Rejection> onRejection;
     private final Pipeline pipeline;
@@ -52,7 +52,7 @@ public final class RecordUpload implements AutoCloseable {
             Pipeline pipeline,
             InputColumns input,
             BiConsumer<String, Verdict.Rejection> onRejection) {
-        this.client = client;
+        this.sender = new Rejudging(client, this::encode, client.job()::send);
         this.input = input;
         this.onRejection = onRejection;
         this.pipeline = pipeline;
@@ -105,18 +105,20 @@ public final class RecordUpload implements AutoCloseable {
             return;
         }
         Rows full = batch;
-        long number = batches++;
+        String key = source.keys() + "-" + batches++;
         batch = new Rows(input.width());
         try {
             pipeline.add(
-                    firstWindowOfBatch, lastWindow.orElseThrow(), (_, until) -> send(number, full, until), verdict -> {
+                    firstWindowOfBatch,
+                    lastWindow.orElseThrow(),
+                    (from, until) -> sender.send(key, full, from, until),
+                    verdict -> {
                         isSourceKnown |= verdict.accepted() > 0;
                         verdict.rejected()
                                 .forEach(rejection ->
                                         onRejection.accept(describe(input, full, rejection.index()), rejection));
                     });
-            // Another source's keys may have expired up to its first open window. Only a batch there shows that it was
-            // sent.
+            // A file that has grown must meet the keys of its earlier form before any of its new ones is sent.
             if (!isSourceKnown) {
                 pipeline.finish(firstWindowOfBatch);
             }
@@ -126,15 +128,14 @@ public final class RecordUpload implements AutoCloseable {
         }
     }
 
-    private Verdict send(long number, Rows rows, @Nullable Long until) {
+    private Batch encode(String key, Rows rows) {
         StringWriter text = new StringWriter(BATCH_BYTES);
         CsvWriter csv = CsvWriter.builder().bufferSize(0).build(text);
         csv.writeRecord(followedBy(input.names(), source.mark()));
         for (int row = 0; row < rows.size(); row++) {
             csv.writeRecord(followedBy(input.texts(rows, row), ""));
         }
-        byte[] body = text.toString().getBytes(UTF_8);
-        return client.job().send(source.keys() + "-" + number, body, until);
+        return Batch.ofCsv(key, text.toString().getBytes(UTF_8));
     }
 
     private static List<String> followedBy(List<String> values, String last) {

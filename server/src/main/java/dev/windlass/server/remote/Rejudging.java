@@ -1,72 +1,103 @@
 package dev.windlass.server.remote;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
-import dev.windlass.client.DenyList;
-import dev.windlass.client.Status;
+import dev.windlass.client.Turn;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
-import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.files.Tally;
-import dev.windlass.server.remote.FileBatches.Cut;
-import dev.windlass.server.text.DateRange;
 import java.net.HttpURLConnection;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a file's batch. Its verdict may be an earlier run's, whose reasons to refuse links have since gone. Those links are then
- * sent again under a key that follows from the verdict, so every later run sends the same, and none counts twice. For any thread.
+ * Sends a file's batches under keys that last, so that a run at any later time learns what the earlier ones have added. For any thread.
+ *
+ * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. A verdict that added nothing gives way to
+ * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run.
  */
 final class Rejudging {
     private static final String FUTURE = "future";
 
-    /** A change of the deny-list can be read some seconds before it holds on every node. */
-    private static final Duration CHANGE_POLL = Duration.ofSeconds(2);
-
-    private static final int MOST_ROUNDS = 100;
-
     private final WindlassClient client;
-    private final Status cluster;
-    private Set<String> deniedAccounts = Set.of();
-    private Set<String> deniedPrefixes = Set.of();
-    private volatile boolean listIsHidden;
+    private final BiFunction<String, Rows, Batch> encoder;
+    private final Function<Batch, Verdict> sender;
 
-    Rejudging(WindlassClient client, Status cluster) {
+    /** The memo of this run's verdicts. */
+    private final String run = UUID.randomUUID().toString();
+
+    /** The {@code encoder} gets a key and rows. */
+    Rejudging(WindlassClient client, BiFunction<String, Rows, Batch> encoder, Function<Batch, Verdict> sender) {
         this.client = client;
-        this.cluster = cluster;
+        this.encoder = encoder;
+        this.sender = sender;
     }
 
-    /** Tells whether links were denied by entries that this token could not look up. */
-    boolean listIsHidden() {
-        return listIsHidden;
-    }
-
-    Verdict send(Cut cut, @Nullable Long from, @Nullable Long until) {
-        return send(cut, from, until, 0);
-    }
-
-    private Verdict send(Cut cut, @Nullable Long from, @Nullable Long until, int round) {
-        Batch batch = cut.encode().countingDenied();
-        Verdict verdict = client.send(
-                from == null || until == null ? batch : batch.holding(from).acceptedUntil(until));
-        if (round == MOST_ROUNDS || (areAllListed(verdict) && !hasBecomeTimely(cut, verdict, until))) {
-            return verdict;
+    /** The times are those of a {@link Pipeline.Sender}. */
+    Verdict send(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
+        Batch plain = encoder.apply(key, rows);
+        Batch batch =
+                from == null || until == null ? plain : plain.holding(from).acceptedUntil(until);
+        long turn = 1;
+        while (true) {
+            Verdict verdict = sendUnlessPassed(batch.inTurn(new Turn(turn, run)));
+            if (verdict == null) {
+                turn = client.turnOf(key).number();
+            } else if (verdict.rejected().stream().noneMatch(Rejudging::mayChange) || !isOfEarlierRun(key)) {
+                return verdict;
+            } else if (verdict.accepted() == 0) {
+                turn++;
+            } else {
+                return withRestJudged(verdict, key, rows, from, until);
+            }
         }
-        if (round > 0 && verdict.accepted() == 0) {
-            LockSupport.parkNanos(CHANGE_POLL.toNanos());
+    }
+
+    private @Nullable Verdict sendUnlessPassed(Batch batch) {
+        try {
+            return sender.apply(batch);
+        } catch (WindlassException e) {
+            if (e.status() != HttpURLConnection.HTTP_CONFLICT) {
+                throw e;
+            }
+            return null;
         }
+    }
+
+    /** Release 0.3.0 has no turns. Its verdicts stand, since they expire and would leave no trace of a second judgement. */
+    private boolean isOfEarlierRun(String key) {
+        try {
+            Turn stored = client.turnOf(key);
+            return stored.number() > 0 && !stored.memo().equals(run);
+        } catch (WindlassException e) {
+            if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private Verdict withRestJudged(Verdict verdict, String key, Rows rows, @Nullable Long from, @Nullable Long until) {
         List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
         List<Integer> doubted = rejected.stream()
                 .filter(Rejudging::mayChange)
                 .map(Verdict.Rejection::index)
                 .toList();
-        Verdict again = send(cut.only(doubted), from, until, round + 1);
+        Rows rest = new Rows(rows.width(), doubted.size());
+        HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
+        for (int row : doubted) {
+            rest.addCopy(rows, row);
+            hash.putInt(row);
+        }
+        Verdict again = send(key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong()), rest, from, until);
         rejected.removeIf(Rejudging::mayChange);
         again.rejected()
                 .forEach(link ->
@@ -77,45 +108,5 @@ final class Rejudging {
 
     private static boolean mayChange(Verdict.Rejection rejection) {
         return rejection.reason().equals(Tally.DENIED) || rejection.reason().equals(FUTURE);
-    }
-
-    private boolean hasBecomeTimely(Cut cut, Verdict verdict, @Nullable Long until) {
-        long earliest = verdict.rejected().stream()
-                .filter(rejection -> rejection.reason().equals(FUTURE))
-                .mapToLong(rejection -> LinkRows.time(cut.links(), rejection.index()))
-                .min()
-                .orElse(Long.MAX_VALUE);
-        if (earliest >= DateRange.END_MILLIS) {
-            return false;
-        }
-        if (until != null) {
-            return earliest < until;
-        }
-        Long firstOpen = client.status().firstOpenWindow();
-        return firstOpen != null && cluster.windowOf(earliest) <= firstOpen + cluster.futureWindows();
-    }
-
-    private synchronized boolean areAllListed(Verdict verdict) {
-        if (listIsHidden || areAllKnown(verdict)) {
-            return true;
-        }
-        try {
-            DenyList list = client.denyList();
-            deniedAccounts = Set.copyOf(list.accounts());
-            deniedPrefixes = Set.copyOf(list.prefixes());
-        } catch (WindlassException e) {
-            if (e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
-                throw e;
-            }
-            listIsHidden = true;
-        }
-        return listIsHidden || areAllKnown(verdict);
-    }
-
-    private boolean areAllKnown(Verdict verdict) {
-        return verdict.denied().stream()
-                .allMatch(entry -> entry.account() != null
-                        ? deniedAccounts.contains(entry.account())
-                        : deniedPrefixes.contains(entry.prefix()));
     }
 }

@@ -32,21 +32,17 @@ final class Upload {
     /** Returns the last window that the file may close, which is left open. */
     OptionalLong run() throws InterruptedException {
         FileBatches batches = new FileBatches(links, horizon);
-        Rejudging sender = new Rejudging(client, cluster);
+        Rejudging sender = new Rejudging(client, FileBatches::encode, client::send);
         try (Pipeline pipeline = new Pipeline(client, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();
                 pipeline.add(
                         cut.firstWindow(),
                         cut.lastWindow(),
-                        (from, until) -> sender.send(cut, from, until),
+                        (from, until) -> sender.send(cut.key(), cut.links(), from, until),
                         verdict -> settle(cut.links(), verdict));
             }
             pipeline.finish(horizon.lastToClose().orElse(0));
-        }
-        if (sender.listIsHidden()) {
-            tally.say(
-                    "If this file was sent before, its denials may be that run's. To check them needs the role read.");
         }
         return horizon.lastToClose();
     }

@@ -11,6 +11,7 @@ import dev.windlass.engine.EngineException.Reason;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.local.LocalRunner;
@@ -64,6 +65,11 @@ final class MemoryEngine implements Engine {
             }
             return logged.verdict();
         }
+    }
+
+    @Override
+    public Turn turnOf(String key) {
+        return Turn.NONE;
     }
 
     @Override

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.CommandRun;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,9 +45,7 @@ class IngestAgainIT {
         }
     }
 
-    /** See journal/denied-though-added.md. */
     @Test
-    @KnownBug(fails = "what the third run reports")
     void aLinkThatASecondRunAddedIsNotCalledDeniedByAThird() throws IOException {
         String file = write("a.csv", "src,dst,time\nann,bob,0\nhub,cy,0\n");
         try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
@@ -62,6 +60,46 @@ class IngestAgainIT {
             assertThat(run(cluster, "links").out().lines().skip(1))
                     .containsExactlyInAnyOrder("ann,bob,0,", "hub,cy,0,");
             assertThat(counts).as("what the third run reports").contains("2 accepted");
+        }
+    }
+
+    @Test
+    void aBatchThatAddedNothingIsJudgedAgainAndItsKeyLasts() throws IOException {
+        String file = write("a.csv", "src,dst,time\nhub,cy,0\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            run(cluster, "deny-list", "--add", "hub");
+            for (int refused = 0; refused < 2; refused++) {
+                assertThat(run(cluster, "ingest", file, "--keep-open").out()).contains("0 accepted, 1 refused");
+            }
+            run(cluster, "deny-list", "--remove", "hub");
+
+            for (int accepted = 0; accepted < 3; accepted++) {
+                assertThat(run(cluster, "ingest", file).out()).contains("1 accepted");
+            }
+            assertThat(run(cluster, "links").out().lines().skip(1)).containsExactly("hub,cy,0,");
+        }
+    }
+
+    @Test
+    void aJobsRecordThatIsNoLongerInTheFutureGoesInOnce() throws IOException {
+        long now = System.currentTimeMillis();
+        long ahead = now + Duration.ofDays(30).toMillis();
+        String file = write("a.csv", "src,dst,time\n1,2," + (now - 60_000) + "\n2,3," + ahead + "\n");
+        try (RunningCluster cluster =
+                RunningCluster.create(folder, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1")) {
+            assertThat(run(cluster, "ingest", file, "--keep-open").out()).contains("1 accepted, 1 refused");
+            run(cluster, "watermark", Long.toString(ahead - 60_000));
+
+            for (int again = 0; again < 2; again++) {
+                assertThat(run(cluster, "ingest", file, "--keep-open").out()).contains("2 accepted");
+            }
+
+            run(cluster, "watermark", Long.toString(ahead + 60_000));
+            assertThat(cluster.get(0, "/v1/windows/" + ahead / 60_000 + "?wait=60s")
+                            .json()
+                            .get("links")
+                            .asLong())
+                    .isOne();
         }
     }
 

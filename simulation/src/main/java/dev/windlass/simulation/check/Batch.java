@@ -46,7 +46,7 @@ public final class Batch {
         Rows copy = new Rows(records.width());
         copy.addRange(records, 0, records.size());
         byte[] note = ByteBuffer.allocate(Integer.BYTES).putInt(attempts++).array();
-        return new Submission(key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime);
+        return new Submission(key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime, null);
     }
 
     boolean isDecided() {

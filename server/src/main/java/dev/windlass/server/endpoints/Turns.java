@@ -1,0 +1,42 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.engine.Turn;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import java.util.Optional;
+
+/** Keys that last, for senders that must learn what became of a batch after any time. */
+record Turns(Backend backend) {
+    private static final String TURN_HEADER = "Windlass-Turn";
+    private static final String MEMO_HEADER = "Windlass-Memo";
+
+    /** Returns the turn that a batch's headers give it. */
+    static Optional<Turn> of(Call call, boolean hasKey) {
+        Optional<Long> number = call.header(TURN_HEADER, Turns::parseNumber);
+        Optional<String> memo = call.header(MEMO_HEADER, Turns::checkMemo);
+        if (number.isPresent() ? !hasKey : memo.isPresent()) {
+            throw Problem.badRequest(MEMO_HEADER + " needs " + TURN_HEADER + ", and that needs an Idempotency-Key");
+        }
+        return number.map(given -> new Turn(given, memo.orElse("")));
+    }
+
+    void describe(Call call, Reply reply) {
+        reply.json(backend.engine().turnOf(call.argument(Ingest::checkKey)));
+    }
+
+    private static long parseNumber(String text) {
+        if (!text.matches("[1-9][0-9]{0,17}")) {
+            throw new IllegalArgumentException("it must be a whole number from 1, of up to 18 digits");
+        }
+        return Long.parseLong(text);
+    }
+
+    private static String checkMemo(String text) {
+        if (text.length() > Turn.MAX_MEMO_BYTES || !text.matches("[!-~]*")) {
+            throw new IllegalArgumentException(
+                    "it must be up to " + Turn.MAX_MEMO_BYTES + " printable ASCII characters, with no space");
+        }
+        return text;
+    }
+}

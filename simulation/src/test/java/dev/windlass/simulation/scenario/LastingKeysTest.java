@@ -1,0 +1,129 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
+import dev.windlass.engine.Verdict;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A key that comes with a turn keeps its verdict until a higher turn takes it. */
+class LastingKeysTest {
+    private static final Turn FIRST = new Turn(1, "first");
+
+    private final Scenario s = new Scenario(1);
+
+    @BeforeEach
+    void useShortKeys() {
+        s.nodes = 1;
+        s.partitions = 1;
+        s.keyRetention = Duration.ofSeconds(30);
+    }
+
+    /** These are the calls of three runs of {@code ingest}. The second sends refused records under a key of their own. */
+    @Test
+    void aThirdIngestAfterOtherKeysHaveExpiredCountsNothingTwice() {
+        s.run(() -> {
+            long window = s.futureWindows + 1L;
+            long time = window * s.windowMillis;
+            Rows record = recordAt(time);
+            assertThat(submit("file", record, FIRST).accepts(time)).isFalse();
+            s.close(1);
+            assertThat(submit("file-again", record, FIRST).accepts(time)).isTrue();
+
+            for (int later = 2; later < 6; later++) {
+                s.world.sleep(s.keyRetention.toMillis());
+                s.close(later);
+            }
+            submit("file", record, FIRST);
+            submit("file-again", record, FIRST);
+
+            assertThat(recordsIn(window)).isOne();
+            s.world.sleep(3 * s.keyRetention.toMillis());
+            assertThat(submit("file-again", record, FIRST).accepts(time)).isTrue();
+        });
+    }
+
+    @Test
+    void onlyAHigherTurnTakesAKeyAndOnlyOneThatHasATurn() {
+        s.run(() -> {
+            Rows record = recordAt(0);
+            Turn second = new Turn(2, "second");
+            submit("plain", record, null);
+            submit("plain", record, second);
+            submit("slot", record, FIRST);
+            submit("slot", record, second);
+            submit("slot", record, new Turn(2, "retry"));
+            submit("slot", record, null);
+
+            assertThatThrownBy(() -> submit("slot", record, FIRST))
+                    .isInstanceOfSatisfying(
+                            EngineException.class,
+                            refusal -> assertThat(refusal.reason()).isEqualTo(EngineException.Reason.TURN_PASSED));
+            assertThat(List.of(turnOf("slot"), turnOf("plain"), turnOf("unknown")))
+                    .containsExactly(second, Turn.NONE, Turn.NONE);
+            assertThat(recordsIn(0)).isEqualTo(3);
+        });
+    }
+
+    /** Such small segments make a run of each second's keys, while the next turns come in. */
+    @Test
+    void theLatestTurnsOutlastRunsMergesAndRestartsAndOtherKeysStillExpire() {
+        s.tuning = s.tuning.withSegmentBytes(2_048);
+        int turns = 1_500;
+        s.run(() -> {
+            Rows none = new Rows(s.cluster.plan().inputWidth());
+            submit("once", none, FIRST);
+            List<CompletableFuture<Void>> senders = IntStream.range(0, 4)
+                    .mapToObj(slot -> s.world.fork(() -> {
+                        for (int turn = 1; turn <= turns; turn++) {
+                            assertThat(turnOf("slot" + slot).number()).isEqualTo(turn - 1);
+                            submit("slot" + slot, none, new Turn(turn, ""));
+                            submit("%d-%0120d".formatted(slot, turn), none, null);
+                            s.world.sleep(10);
+                        }
+                    }))
+                    .toList();
+            senders.forEach(sender -> assertThat(s.world.await(sender, 600_000)).isTrue());
+            senders.forEach(CompletableFuture::join);
+            s.world.sleep(4 * s.keyRetention.toMillis());
+            s.crash(s.cluster.process(0), 100);
+            s.clients.awaitHealth();
+
+            assertThat(turnOf("once")).isEqualTo(FIRST);
+            IntStream.range(0, 4)
+                    .forEach(slot -> assertThat(turnOf("slot" + slot).number()).isEqualTo(turns));
+            assertThat(s.cluster.site().ledgers().bytes()).isLessThan(4 * turns * 120 / 10);
+        });
+    }
+
+    private long recordsIn(long window) {
+        s.close(window);
+        return s.cluster.engine(0).summary(window, Duration.ofSeconds(30)).records();
+    }
+
+    private Rows recordAt(long time) {
+        Rows record = new Rows(s.cluster.plan().inputWidth());
+        s.workload.addRecord(record, time, s.world.random());
+        return record;
+    }
+
+    private Turn turnOf(String key) {
+        return s.cluster.engine(0).turnOf(key);
+    }
+
+    private Verdict submit(String key, Rows records, @Nullable Turn turn) {
+        return s.cluster
+                .engine(0)
+                .submit(new Submission(key, 1, records, new byte[0], Long.MIN_VALUE, Verdict.NO_READING, null, turn));
+    }
+}
