@@ -11,5 +11,5 @@ not have been enough, since a token may change its own lists without end.
 
 **Test.** `AuditTest.aTokenThatHasFilledTheLogStopsNoOther`.
 
-**Cost.** The log can outgrow its size by that much for each token and day: about 1 MiB by default. The counts are in memory, so a restart forgets them. A
-token can still push its reads out of the log of reads. Refusing reads instead would stop any busy service after some hours.
+**Cost.** The log can outgrow its size by that much for each token and day: about 1 MiB by default. The counts are in memory, so a restart forgets them. The log of reads has
+[its own entry](token-pushes-out-its-reads.md).

@@ -20,11 +20,17 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows how the cluster is doing, and drives its clock. */
 record Control(Backend backend) {
+    private static final Pattern JOB_STOPPED =
+            Pattern.compile("(?s)(The job (?:has failed|is cancelled), [^.]*\\. ).+");
+    private static final String HIDDEN_CAUSE = "A token with the role read or admin is shown the cause.";
+
     /** A node in the status: as it arrives from the coordinator, and as it is shown. */
     private static final int BYTES_PER_NODE = 512;
 
@@ -113,6 +119,9 @@ record Control(Backend backend) {
         OptionalLong clusterTime = cluster.firstOpenWindow() == null
                 ? OptionalLong.empty()
                 : backend.engine().clusterTime();
+        // What a job throws may name its keys and values, and any role may read the status.
+        Matcher stopped = JOB_STOPPED.matcher(cluster.blockedBy());
+        boolean hidden = (!cluster.jobFailure().isEmpty() || stopped.matches()) && !call.tryReading();
         Runtime runtime = Runtime.getRuntime();
         reply.json(new Status(
                 cluster.ready(),
@@ -120,8 +129,8 @@ record Control(Backend backend) {
                 backend.isRestoring(),
                 cluster.published(),
                 cluster.firstOpenWindow(),
-                cluster.blockedBy(),
-                cluster.jobFailure().isEmpty() ? null : cluster.jobFailure(),
+                hidden && stopped.matches() ? stopped.group(1) + HIDDEN_CAUSE : cluster.blockedBy(),
+                cluster.jobFailure().isEmpty() ? null : hidden ? HIDDEN_CAUSE : cluster.jobFailure(),
                 reserves.shortage() == null ? null : reserves.shortage().resource(),
                 reserves.rooms().stream()
                         .map(room -> new Budget(

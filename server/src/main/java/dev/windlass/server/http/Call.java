@@ -57,6 +57,11 @@ public final class Call {
         return visit.user();
     }
 
+    /** See {@link Guard.Visit#tryReading}. */
+    public boolean tryReading() {
+        return visit.tryReading();
+    }
+
     /** Returns the segment of the path that stands for the route's placeholder. */
     public <T> T argument(Function<String, T> parser) {
         // A plus sign means a space in a query only.

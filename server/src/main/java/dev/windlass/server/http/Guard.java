@@ -62,6 +62,11 @@ public interface Guard {
             return User.WITHOUT_TOKEN;
         }
 
+        /** Tells whether a call that any role may make may show users' data too. If so, it is recorded as a read. */
+        default boolean tryReading() {
+            return true;
+        }
+
         /** Comes before the body has any effect, and may throw a {@link Problem} to stop that. */
         default void onJsonBody(byte[] body) {}
 

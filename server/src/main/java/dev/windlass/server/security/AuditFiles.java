@@ -9,7 +9,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
@@ -36,9 +35,6 @@ final class AuditFiles {
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final int BUFFER_BYTES = 64 << 10;
 
-    /** An operator may move the current file away, which is noticed after this long at most. */
-    private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
-
     private final Path current;
     private final Path directory;
     private final String name;
@@ -50,7 +46,6 @@ final class AuditFiles {
 
     private long bytes;
     private Instant day = Instant.EPOCH;
-    private long lookedAtNanos;
 
     AuditFiles(Path directory, String name, long fileBytes, InstantSource clock) {
         this.current = directory.resolve(name + PLAIN);
@@ -63,9 +58,8 @@ final class AuditFiles {
     /** Returns once the line would survive a crash of the node or, if it is {@code synced}, a power cut. */
     synchronized void append(byte[] line, boolean synced) throws IOException {
         try {
-            if (synced || out == null || System.nanoTime() - lookedAtNanos > LOOK_INTERVAL.toNanos()) {
-                look();
-            }
+            // A file that was moved to another disk is deleted here, with all that is still written to it.
+            look();
             if (bytes > 0 && bytes + line.length > fileBytes) {
                 rotate();
             }
@@ -83,7 +77,6 @@ final class AuditFiles {
 
     /** Lets go of a current file that has been moved, and sets aside one of an earlier day, so that it can expire. */
     synchronized void look() throws IOException {
-        lookedAtNanos = System.nanoTime();
         File file = current.toFile();
         if (out == null || file.length() != bytes) {
             close();

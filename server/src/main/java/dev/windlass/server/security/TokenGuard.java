@@ -135,6 +135,13 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         }
 
         @Override
+        public boolean tryReading() {
+            AuditLog log = audit.apply(Kind.READ);
+            boolean may = user().isAdmin() || (token.roles().contains(Role.READ) && !log.isFullFor(token));
+            return may && log.tryRecord(lineFor(Kind.READ, 200));
+        }
+
+        @Override
         public void onJsonBody(byte[] body) {
             jsonBody = body;
             if (owed.equals(Optional.of(Kind.ADMIN))) {

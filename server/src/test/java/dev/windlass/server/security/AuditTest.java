@@ -221,6 +221,16 @@ class AuditTest {
     }
 
     @Test
+    void theFirstReadAfterItsFileWentToAnotherDiskIsRecorded() throws IOException, InterruptedException {
+        for (int account = 0; account < 3; account++) {
+            admit(Access.READ, "/v1/accounts/" + account).beforeSending();
+
+            assertThat(audit.resolve("read.jsonl")).content().contains("/v1/accounts/" + account);
+            Files.delete(audit.resolve("read.jsonl"));
+        }
+    }
+
+    @Test
     void aTokenIsRefusedFromItsExpiryOnAndSoIsItsStream() throws InterruptedException {
         Arrival events = new Arrival(Access.ANY_ROLE, "here", "GET", "/v1/events", "Bearer " + secret, null);
         now = now.plus(LIFETIME).minusMillis(1);

@@ -1,0 +1,17 @@
+# A restore brought revoked first tokens back
+
+**Found by** the tester of limits and guards (a model), from the code, and again by the tester of the operator's tools.
+
+**How it showed.** `first-read` was revoked, and a backup made. A new cluster with the same credentials folders took the token in at its start, and after the restore it read every account.
+
+**Cause.** A node's folder lists the first tokens for good. Only the cluster's metadata knew that one had been revoked, and a backup held nothing of the tokens.
+
+**Fix.** `backup.json` lists the hashes of revoked first tokens, and a restore revokes them before it loads any account. A restore that is run with such a token is refused, since it
+would shut out its own caller and perhaps the last administrator.
+
+I first meant to raise the backup's format. Revoking the first tokens is usual, so that would have broken every scheduled backup that still uses the command of 0.3.0. The field is left out
+when it is empty, and an older command passes over it.
+
+**Test.** `RestoredTokensIT`, which was an expected failure before, and `RevocationsTest`.
+
+**Cost.** Nothing can tell a new cluster of a revocation that came after the backup, or before the restore has begun. The manual says to give it new credentials.
