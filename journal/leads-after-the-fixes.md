@@ -27,7 +27,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - A cut that does not fit in the heap fails its window, although the window might fit without it.
 - Calls do not give way to what only the heap's guard sees, so a crowd of them beside a loop that nearly fills the heap might end a node.
 - Packed marks take more pages after an upgrade, which could matter on a nearly full node.
-- A jar that is overwritten while nodes run is loaded lazily, under its old hash.
 - Not tried on real nodes after the fixes: saved loops of 0.3.0, and windows of several passes under kills.
 
 ## Clients

@@ -1,6 +1,5 @@
 package dev.windlass.server.jobs;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.SourceFormat;
@@ -9,10 +8,7 @@ import dev.windlass.engine.JobCode;
 import dev.windlass.examples.Examples;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.text.Excerpts;
-import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,14 +50,18 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
     public JobPlan load() {
         try {
             Job job = components().<Job>map(found -> found).orElseGet(() -> Examples.BY_NAME.get(name));
-            JobPlan plan = JobPlan.of(job != null ? job : instantiate(), parameters);
+            if (!jar.isEmpty() && !Files.isRegularFile(Path.of(jar))) {
+                throw new CommandFailure(jar + ": no such jar");
+            }
+            JobJars jars = new JobJars(jar);
+            JobPlan plan = JobPlan.of(job != null ? job : instantiate(jars), parameters);
             if (components().isPresent()) {
                 return plan;
             }
             if (!(plan.input() instanceof SourceFormat)) {
                 throw new IllegalArgumentException("Its input must come from source(Class), so that it has columns");
             }
-            return BuildGuard.around(plan, build());
+            return BuildGuard.around(plan, build(jars));
         } catch (CommandFailure e) {
             throw e;
         } catch (IllegalArgumentException e) {
@@ -75,16 +75,10 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
         }
     }
 
-    /** The loader stays open, since the job's classes are loaded as it runs. */
-    private Job instantiate() throws IOException, ReflectiveOperationException {
-        if (!jar.isEmpty() && !Files.isRegularFile(Path.of(jar))) {
-            throw new CommandFailure(jar + ": no such jar");
-        }
-        URL[] urls =
-                jar.isEmpty() ? new URL[0] : new URL[] {Path.of(jar).toUri().toURL()};
+    private Job instantiate(JobJars jars) throws ReflectiveOperationException {
         Class<?> type;
         try {
-            type = Class.forName(name, /* initialize= */ false, new URLClassLoader(urls, Job.class.getClassLoader()));
+            type = Class.forName(name, /* initialize= */ false, jars.newLoader());
         } catch (ClassNotFoundException e) {
             throw new CommandFailure(
                     jar.isEmpty()
@@ -104,10 +98,8 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
     }
 
     /** Returns a hash of all that decides how the job behaves. */
-    private long build() throws IOException {
-        return Hashing.xxh3_64()
-                .hashStream()
-                .putByteArray(jar.isEmpty() ? new byte[0] : Files.readAllBytes(Path.of(jar)))
+    private long build(JobJars jars) {
+        return jars.hash()
                 .putString(parameters.toString())
                 .putInt(LOOP_STATE_VERSION)
                 .getAsLong();
