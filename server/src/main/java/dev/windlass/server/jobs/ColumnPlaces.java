@@ -5,18 +5,35 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.SourceFormat;
 import dev.windlass.api.keyed.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * Where the named columns of a job's input and stores are in their rows. Rows are stored by position, and the engine compares only
- * the columns' types, so nothing else would notice that two columns of one type have changed places. Part of the stored format.
+ * the columns' types, so nothing else would notice that two columns of one type have changed places, or that an enum has lost a
+ * constant. Part of the stored format.
  */
 public record ColumnPlaces(List<Place> places) {
     public static final ColumnPlaces NONE = new ColumnPlaces(List.of());
 
-    /** {@code layout} has the types of all columns of the part. A job with other types is refused for that. */
-    public record Place(String part, String layout, String column, int position) {
+    /**
+     * One column of one part.
+     *
+     * @param layout the types of all columns of the part. A job with other types is refused for that.
+     * @param constants those of an enum, which are stored by name
+     * @param parts a hash of the names and layouts of all of the job's parts, so that a job which is refused for those leaves no
+     *     constant that keeps the right one out
+     */
+    public record Place(String part, String layout, String column, int position, List<String> constants, int parts) {
+        List<String> constantsLostFrom(Place stored) {
+            return parts == stored.parts && part.equals(stored.part) && position == stored.position
+                    ? stored.constants.stream()
+                            .filter(name -> !constants.contains(name))
+                            .toList()
+                    : List.of();
+        }
+
         boolean contradicts(Place other) {
             return part.equals(other.part)
                     && layout.equals(other.layout)
@@ -25,26 +42,51 @@ public record ColumnPlaces(List<Place> places) {
         }
     }
 
+    private record Part(String name, String layout, List<String> columnNames, List<Column> columns) {}
+
     public static ColumnPlaces of(JobPlan job) {
-        List<Place> places = new ArrayList<>();
+        List<Part> parts = new ArrayList<>();
         if (job.input() instanceof SourceFormat<?> source) {
-            List<String> names =
-                    source.schema().columns().stream().map(Column::name).toList();
-            add(places, "its input", source.schema().layout(), names);
+            List<Column> columns = source.schema().columns();
+            parts.add(new Part(
+                    "its input",
+                    source.schema().layout(),
+                    columns.stream().map(Column::name).toList(),
+                    columns));
         }
         for (StoreColumns<?, ?> columns : StoreColumns.allOf(job)) {
             Store<?, ?> store = columns.store();
-            add(
-                    places,
+            parts.add(new Part(
                     "its store " + store.name(),
                     store.keys().layout() + store.values().layout(),
-                    columns.names());
+                    columns.names(),
+                    Stream.concat(store.keys().columns().stream(), store.values().columns().stream())
+                            .toList()));
+        }
+        int hash = parts.stream()
+                .map(part -> part.name + part.layout)
+                .sorted()
+                .toList()
+                .hashCode();
+        List<Place> places = new ArrayList<>();
+        for (Part part : parts) {
+            for (int position = 0; position < part.columns.size(); position++) {
+                List<String> constants = constantsOf(part.columns.get(position));
+                places.add(new Place(
+                        part.name,
+                        part.layout,
+                        part.columnNames.get(position),
+                        position,
+                        constants,
+                        constants.isEmpty() ? 0 : hash));
+            }
         }
         return new ColumnPlaces(places);
     }
 
     /**
-     * Returns these and a later job's together. A column may get a new name, but no name that was ever used may move.
+     * Returns these and a later job's together. A column may get a new name, but no name that was ever used may move, and no
+     * constant may go.
      *
      * @throws IllegalArgumentException if that job would misread rows that were stored by these
      */
@@ -57,15 +99,24 @@ public record ColumnPlaces(List<Place> places) {
                                             + " Put the record's components back in their order, or run this job on a new cluster")
                                     .formatted(next.column(), next.position() + 1, next.part(), stored.position() + 1));
                 }
+                List<String> lost = next.constantsLostFrom(stored);
+                if (!lost.isEmpty()) {
+                    throw new IllegalArgumentException(
+                            ("The enum of '%s' in %s lacks %s, which an earlier jar may have stored."
+                                            + " Put that back, or run this job on a new cluster")
+                                    .formatted(next.column(), next.part(), String.join(", ", lost)));
+                }
             }
         }
         return new ColumnPlaces(
                 Stream.concat(places.stream(), later.places.stream()).distinct().toList());
     }
 
-    private static void add(List<Place> places, String part, String layout, List<String> names) {
-        for (int position = 0; position < names.size(); position++) {
-            places.add(new Place(part, layout, names.get(position), position));
-        }
+    private static List<String> constantsOf(Column column) {
+        return Stream.ofNullable(column.type().getEnumConstants())
+                .flatMap(Arrays::stream)
+                .map(constant -> ((Enum<?>) constant).name())
+                .sorted()
+                .toList();
     }
 }

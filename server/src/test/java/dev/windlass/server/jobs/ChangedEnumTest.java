@@ -1,15 +1,15 @@
 package dev.windlass.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.keyed.KeyedLoop;
 import dev.windlass.api.keyed.Store;
-import dev.windlass.knownbugs.KnownBug;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class ChangedEnumTest {
@@ -24,7 +24,7 @@ class ChangedEnumTest {
 
     public record Sighting(String account) {}
 
-    /** The parameter stands for a later jar, whose stored enum has lost a constant. */
+    /** The parameters stand for other jars. */
     public static final class KindsJob implements Job {
         @Override
         public void define(Dataflow flow) {
@@ -33,20 +33,39 @@ class ChangedEnumTest {
                     String.class,
                     Long.class,
                     (sighting, to) -> to.accept(sighting.account(), 1L));
-            Class<?> kinds = flow.parameter("later").isPresent() ? FewerKinds.class : Kind.class;
+            Class<?> kinds = flow.parameter("fewer").isPresent() ? FewerKinds.class : Kind.class;
             var _ = loop.state(Store.carried("kinds", String.class, kinds));
+            if (flow.parameter("store").isPresent()) {
+                var _ = loop.state(Store.carried("other", String.class, Long.class));
+            }
             loop.entry(_ -> {});
         }
     }
 
     @Test
-    @KnownBug(fails = "the refusal of the later job")
     void aJobThatCannotReadAStoredConstantIsRefused() {
-        ColumnPlaces stored = ColumnPlaces.of(JobPlan.of(new KindsJob(), Map.of()));
-        ColumnPlaces later = ColumnPlaces.of(JobPlan.of(new KindsJob(), Map.of("later", "yes")));
+        assertThatThrownBy(() -> placesWith().followedBy(placesWith("fewer")))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("'value' in its store kinds lacks DEVICE");
+    }
 
-        assertThat(catchThrowable(() -> stored.followedBy(later)))
-                .as("the refusal of the later job")
-                .isInstanceOf(IllegalArgumentException.class);
+    @Test
+    void anEnumMayGainAConstantWhichMustThenStay() {
+        ColumnPlaces grown = placesWith("fewer").followedBy(placesWith());
+
+        assertThat(grown.followedBy(placesWith())).isEqualTo(grown);
+        assertThatThrownBy(() -> grown.followedBy(placesWith("fewer"))).hasMessageContaining("DEVICE");
+    }
+
+    @Test
+    void aJobThatIsRefusedForItsStoresLeavesNoConstantBehind() {
+        ColumnPlaces tried = placesWith("fewer").followedBy(placesWith("store"));
+
+        assertThat(tried.followedBy(placesWith("fewer"))).isEqualTo(tried);
+    }
+
+    private static ColumnPlaces placesWith(String... changes) {
+        return ColumnPlaces.of(JobPlan.of(
+                new KindsJob(), Arrays.stream(changes).collect(Collectors.toMap(change -> change, _ -> "yes"))));
     }
 }
