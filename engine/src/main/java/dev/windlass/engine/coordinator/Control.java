@@ -13,6 +13,7 @@ import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,20 @@ record Control(
     static final String KEY = "control";
     static final StoredFormat<Control> FORMAT = new StoredFormat<>("control record", Control.class, "Control");
 
-    /** Finished passes, and the latest cut of the pass after them. */
-    record Underway(Passes passes, Attachment.@Nullable Cut cut) {
-        static final Underway NOTHING = new Underway(Passes.NONE, null);
+    /**
+     * Finished passes, and the latest cut of the pass after them.
+     *
+     * @param cancelledBuild the build of the job that an operator has stopped, if any
+     */
+    record Underway(
+            Passes passes,
+            Attachment.@Nullable Cut cut,
+            @Nullable Long cancelledBuild) {
+        static final Underway NOTHING = new Underway(Passes.NONE, null, null);
+
+        Underway with(Passes nextPasses, Attachment.@Nullable Cut nextCut) {
+            return new Underway(nextPasses, nextCut, cancelledBuild);
+        }
     }
 
     static Control initial(Shape shape, ClockMode clock) {
@@ -148,7 +160,7 @@ record Control(
 
     Control withPlan(Plan next) {
         Passes kept = next.base().passesOver(published() + 1) == passes().count() ? passes() : Passes.NONE;
-        Underway left = next.epoch() == plan.epoch() ? underway : new Underway(kept, next.resume());
+        Underway left = next.epoch() == plan.epoch() ? underway : underway.with(kept, next.resume());
         return new Control(
                 term,
                 coordinator,
@@ -181,17 +193,26 @@ record Control(
     }
 
     Control withCut(Attachment.Cut next) {
-        return withUnderway(new Underway(passes(), next));
+        return withUnderway(underway.with(passes(), next));
     }
 
     /** Notes that a pass has finished, which leaves its cuts without use. */
     Control withPasses(Passes next) {
-        return withUnderway(new Underway(next, null));
+        return withUnderway(underway.with(next, null));
     }
 
     /** Returns the record without any work that is not published. */
     Control afresh() {
-        return withUnderway(Underway.NOTHING);
+        return withPasses(Passes.NONE);
+    }
+
+    /** A cancel holds for one build of the job, so that a mended one starts by itself. */
+    boolean isCancelled(long build) {
+        return Objects.equals(underway.cancelledBuild(), build);
+    }
+
+    Control withCancelled(boolean cancelled, long build) {
+        return withUnderway(new Underway(passes(), cut(), cancelled ? build : null));
     }
 
     Control withHolds(Holds next) {
@@ -245,7 +266,7 @@ record Control(
     Control withHistory(History next) {
         Attachment.Cut cut = cut();
         boolean keepsCut = cut != null && cut.window() > next.published();
-        Underway stillNeeded = new Underway(
+        Underway stillNeeded = underway.with(
                 keepsCut || next.published() == published() ? passes() : Passes.NONE, keepsCut ? cut : null);
         return new Control(
                 term,

@@ -232,8 +232,7 @@ final class Coordinator {
     }
 
     void setCancelled(boolean wanted) {
-        planner.setCancelled(wanted, readControl().plan());
-        wake();
+        store(control -> control.withCancelled(wanted, node.catalog().job().build()), NO_LEASE);
         await(() -> !planner.stillRunsCancelledAttempt(cell.value().plan()), "The running window is not dropped yet");
     }
 
@@ -309,6 +308,9 @@ final class Coordinator {
         while (!proposals.isEmpty()) {
             next = proposals.remove().apply(next);
         }
+        long build = node.catalog().job().build();
+        planner.setCancelled(next.isCancelled(build), next.plan());
+        next = next.withCancelled(planner.isCancelled(), build);
         next = closing.advance(next)
                 .withVoters(voterCount.after(stored.knownVoters(), node.lineup().voters()));
         budget.review(stored, running != null);

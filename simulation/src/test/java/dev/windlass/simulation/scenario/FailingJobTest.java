@@ -68,6 +68,33 @@ class FailingJobTest {
         });
     }
 
+    @Test
+    void aCancelOutlastsItsCoordinator() {
+        s.probe.superstep = (_, step) -> {
+            turns++;
+            step.voteToContinue();
+        };
+        s.run(() -> {
+            s.submit(0, 10);
+            s.close(0);
+            s.await("run the loop for a while", () -> turns > 100);
+            s.clients.writer().setCancelled(true);
+            s.world.sleep(2_000);
+            long turnsWhenCancelled = turns;
+            s.world.sleep(5_000);
+            assertThat(turns).isEqualTo(turnsWhenCancelled);
+
+            s.crash(s.cluster.process(s.clients.status().coordinator()), 1_000);
+            for (int tenth = 0; tenth < 300; tenth++) {
+                s.world.sleep(100);
+                assertThat(turns).as("turns of the cancelled loop").isEqualTo(turnsWhenCancelled);
+            }
+
+            s.clients.writer().setCancelled(false);
+            s.await("run the loop again", () -> turns > turnsWhenCancelled);
+        });
+    }
+
     private void assertThatPublishingStops(String... statusWords) {
         s.submit(BAD_WINDOW - 1, 10);
         s.submit(BAD_WINDOW, 10);

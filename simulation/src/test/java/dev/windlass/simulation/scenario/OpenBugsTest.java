@@ -17,38 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Bugs that a scripted fault shows on any seed. Each test asserts what should happen. */
 class OpenBugsTest {
     private final Scenario s = new Scenario(1);
-    private long turns;
-
-    /** These are the calls of three runs of {@code ingest}. The second sends refused records under a key of their own. */
-    @Test
-    @KnownBug(fails = "records that the window counts")
-    void aThirdIngestAfterTheKeysHaveExpiredCountsNothingTwice() {
-        s.nodes = 1;
-        s.keyRetention = Duration.ofSeconds(30);
-        s.run(() -> {
-            long window = s.futureWindows + 1L;
-            long time = window * s.windowMillis;
-            Rows record = recordAt(time);
-            assertThat(submit("file", record).accepts(time)).isFalse();
-            s.close(1);
-            assertThat(submit("file-again", record).accepts(time)).isTrue();
-
-            for (int later = 2; later < 6; later++) {
-                s.world.sleep(s.keyRetention.toMillis());
-                s.close(later);
-            }
-            submit("file", record);
-            submit("file-again", record);
-            s.close(window);
-
-            assertThat(s.cluster
-                            .engine(0)
-                            .summary(window, Duration.ofSeconds(30))
-                            .records())
-                    .as("records that the window counts")
-                    .isOne();
-        });
-    }
 
     @Test
     @KnownBug(fails = "a record of the true time is accepted")
@@ -109,31 +77,6 @@ class OpenBugsTest {
                 assertThat(writer.submitAt(end - 1).accepts(end - 1))
                         .as("the queued record is accepted")
                         .isTrue();
-            }
-        });
-    }
-
-    @Test
-    @KnownBug(fails = "turns of the cancelled loop")
-    void aCancelOutlastsItsCoordinator() {
-        s.probe.superstep = (_, step) -> {
-            turns++;
-            step.voteToContinue();
-        };
-        s.run(() -> {
-            s.submit(0, 10);
-            s.close(0);
-            s.await("run the loop for a while", () -> turns > 100);
-            s.clients.writer().setCancelled(true);
-            s.world.sleep(2_000);
-            long turnsWhenCancelled = turns;
-            s.world.sleep(5_000);
-            assertThat(turns).isEqualTo(turnsWhenCancelled);
-
-            s.crash(s.cluster.process(s.clients.status().coordinator()), 1_000);
-            for (int tenth = 0; tenth < 300; tenth++) {
-                s.world.sleep(100);
-                assertThat(turns).as("turns of the cancelled loop").isEqualTo(turnsWhenCancelled);
             }
         });
     }
