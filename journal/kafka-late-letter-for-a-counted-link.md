@@ -10,3 +10,5 @@ Doing that for every inherited batch would have blurred the letters after each o
 **Test.** `KafkaSourceTest.aCountedLinkGetsNoLateLetterOnceTheClusterHasForgottenItsKey`.
 
 **Cost.** Such links that really were late are `unconfirmed` too. If their window is still open after the hour, they can still count twice in `links`.
+
+**Later.** [Keys that last](kafka-reset-counts-twice.md) replaced this, except for batches that 0.3.0 left unfinished.

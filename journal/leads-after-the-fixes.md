@@ -34,8 +34,5 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - The Java client's hold never moves back, so on a full cluster a later batch for an earlier window is not held. With over 100 delayed clients, the rest get no hold.
 - A reader that resumes a stream across a restore is not told that those windows are made again.
 - `/v1/events` sends no first `id`, so a browser whose node dies before the first event resumes at the latest window.
-- On the manual clock, a Kafka partition with a trickle of only invalid or denied records is never idle, and should make a backfill crawl.
-- A Kafka source that starts within 30 s of a change of leader knows nothing of it, and moves the shared hold on.
-- Hundreds of Kafka partitions may not fit on a small node, since each must deliver up to 16,000 links before a backlog's first window closes.
 - On a node whose state is nearly full, the room that is kept for the open window may be too small. For jobs without passes, later input in scratch files counts against it.
 - One CSV row with text after a closing quote keeps its whole batch from taking a hold.

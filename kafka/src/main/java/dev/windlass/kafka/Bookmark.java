@@ -1,15 +1,15 @@
 package dev.windlass.kafka;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.windlass.client.Batch;
 import dev.windlass.client.Link;
-import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -21,40 +21,43 @@ import java.util.stream.Stream;
  * @param intents the batches that may have been sent. The first starts at the position, and each other where the one
  *     before it ends. A batch has records of one leader epoch.
  * @param lost batches that may have been sent, and whose records the log lacks. A former leader can bring them back.
+ * @param judged the records that must not count again if the offset is moved back
  */
-record Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents, List<Intent> lost) {
-    /** They take about 1 KiB of a commit's metadata, and so may lost ones. A broker allows 4 KiB by default. */
+record Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents, List<Intent> lost, Judged judged) {
+    /** They take about 600 bytes of a commit's metadata, and so may lost ones. A broker allows 4 KiB by default. */
     static final int MAX_INTENTS = 16;
 
-    /** A batch's key and the place after its last record, fixed before it is first sent. */
+    /**
+     * A batch's name and the place after its last record, fixed before it is first sent.
+     *
+     * @param key its turn, or a key that expires if the batch is from a commit before format 5
+     */
     record Intent(String key, Position end) {
+        /** The keys at which a partition's batches take turns. */
+        static final int SLOTS = 2 * MAX_INTENTS;
+
         private static final String COMPACT = "kafka-csv-";
-        private static final char BEFORE_TIME = '@';
-        private static final int RANDOM_BYTES = 16;
-        private static final SecureRandom RANDOM = new SecureRandom();
 
-        /** The cluster keeps a key for an hour. The rest is for the time between two looks at its clock. */
-        private static final Duration KEY_IS_KEPT = Duration.ofMinutes(55);
-
-        /** The key ends with the time, since a commit has little room. */
-        static Intent until(Position end, long nowMillis) {
-            byte[] random = new byte[RANDOM_BYTES];
-            RANDOM.nextBytes(random);
-            String name = Base64.getUrlEncoder().withoutPadding().encodeToString(random);
-            return new Intent(COMPACT + name + BEFORE_TIME + Long.toString(nowMillis, Character.MAX_RADIX), end);
+        static int slotOf(long turn) {
+            return (int) (turn % SLOTS);
         }
 
-        /** Tells whether the cluster may have judged this batch and forgotten it. Keys before format 5 have no time. */
-        boolean mayBeForgotten(long nowMillis) {
-            int at = key.indexOf(BEFORE_TIME);
-            return at < 0
-                    || nowMillis - Long.parseLong(key.substring(at + 1), Character.MAX_RADIX) >= KEY_IS_KEPT.toMillis();
+        boolean hasTurn() {
+            return key.chars().allMatch(Character::isDigit);
+        }
+
+        long turn() {
+            return Long.parseLong(key);
         }
 
         /** A key must always come with the same bytes, and those of format 1 were sent with JSON. */
-        Batch encode(List<Link> links) {
+        Batch encodeAsReleased(List<Link> links) {
             return key.startsWith(COMPACT) ? Batch.compact(key, links) : Batch.of(key, links);
         }
+    }
+
+    Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents, List<Intent> lost) {
+        this(progress, debt, times, intents, lost, Judged.NONE);
     }
 
     static Bookmark at(long offset) {
@@ -74,13 +77,33 @@ record Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents,
         return intents.isEmpty() ? offset() : intents.getLast().end().offset();
     }
 
+    /** Adds a batch, in the next turn whose key no unfinished batch needs. There must be fewer than {@link #MAX_INTENTS}. */
+    Bookmark intendingUntil(Position end) {
+        Set<Integer> taken = unfinished().stream()
+                .filter(Intent::hasTurn)
+                .map(batch -> Intent.slotOf(batch.turn()))
+                .collect(toSet());
+        long turn = judged.turn() + 1;
+        while (taken.contains(Intent.slotOf(turn))) {
+            turn++;
+        }
+        return new Bookmark(progress, debt, times, intents, lost, judged.inTurn(turn))
+                .intending(new Intent(Long.toString(turn), end));
+    }
+
+    /** Takes what the cluster knows in place of this bookmark's batches, which are older. */
+    Bookmark recalling(Judged known) {
+        return new Bookmark(progress, debt, times, List.of(), List.of(), known);
+    }
+
     Bookmark intending(Intent batch) {
         return new Bookmark(
                 progress,
                 debt,
                 times,
                 Stream.concat(intents.stream(), Stream.of(batch)).toList(),
-                lost);
+                lost,
+                judged);
     }
 
     /**
@@ -108,7 +131,13 @@ record Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents,
         Debt left = log.firstUnread().equals(position()) || !position().hasEpoch()
                 ? debt
                 : debt.inChangedLog(log.firstUnread().offset());
-        return new Bookmark(progress.movedTo(log.firstUnread()).under(log.leaderEpoch()), left, times, present, absent);
+        return new Bookmark(
+                progress.movedTo(log.firstUnread()).under(log.leaderEpoch()),
+                left,
+                times,
+                present,
+                absent.stream().limit(MAX_INTENTS).toList(),
+                judged);
     }
 
     /** Returns the batches in the order that they have in any log. One that was cut short is whole again. */
@@ -123,20 +152,25 @@ record Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents,
 
     /** Skips offsets that hold no record. There must be no intent. */
     Bookmark movedTo(Position place) {
-        return new Bookmark(progress.movedTo(place), debt, times, List.of(), lost);
+        return new Bookmark(progress.movedTo(place), debt, times, List.of(), lost, judged.passing(offset(), place));
     }
 
     /** Moves past the first intent, whose links have brought the partition to those times. */
-    Bookmark settling(Times reached) {
+    Bookmark settling(Times reached, List<Judged.Range> rejected) {
         return new Bookmark(
                 progress.movedTo(intents.getFirst().end()),
                 debt,
                 reached,
                 List.copyOf(intents.subList(1, intents.size())),
-                lost);
+                lost,
+                judged.after(offset(), intents.getFirst().end(), rejected));
     }
 
     Bookmark owing(Debt letters) {
-        return new Bookmark(progress, letters, times, intents, lost);
+        return new Bookmark(progress, letters, times, intents, lost, judged);
+    }
+
+    Bookmark withTimes(Times other) {
+        return new Bookmark(progress, debt, other, intents, lost, judged);
     }
 }

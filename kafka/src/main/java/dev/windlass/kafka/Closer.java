@@ -38,7 +38,12 @@ final class Closer {
     private Status cluster;
     private long lookedAtNanos = System.nanoTime();
     private long lookIntervalNanos;
+
+    /** The end of the last look, or of a later outage. */
+    private long countedFromNanos = lookedAtNanos;
+
     private boolean hasHeld;
+    private int partitions;
 
     /** When the first of the latest looks began that all got no sure status. */
     private OptionalLong unsureSinceNanos = OptionalLong.empty();
@@ -87,7 +92,7 @@ final class Closer {
     /** Tells whether the first open window waits for a partition. */
     boolean isAwaited(Feed feed) {
         Long firstOpen = cluster.firstOpenWindow();
-        return firstOpen != null && cluster.windowOf(timeHeldBy(feed)) <= firstOpen;
+        return firstOpen != null && cluster.windowOf(timeHeldBy(feed.partition())) <= firstOpen;
     }
 
     boolean hasLostCluster() {
@@ -95,16 +100,25 @@ final class Closer {
                 && System.nanoTime() - unsureSinceNanos.getAsLong() >= CLUSTER_PATIENCE.toNanos();
     }
 
-    long timeHeldBy(Feed feed) {
-        return watermark.timeHeldBy(feed.partition());
+    long timeHeldBy(int partition) {
+        return watermark.timeHeldBy(partition);
+    }
+
+    /** Returns how many the topic had at the last look. */
+    int partitions() {
+        return partitions;
+    }
+
+    Standing standingOf(int partition) {
+        return watermark.standingOf(partition);
     }
 
     /** Lets the windows close that all partitions have passed, if it is time to look. */
     void look(Consumer<?, ?> consumer) throws InterruptedException {
-        long waitedNanos = System.nanoTime() - lookedAtNanos;
-        if (waitedNanos < lookIntervalNanos) {
+        if (System.nanoTime() - lookedAtNanos < lookIntervalNanos) {
             return;
         }
+        long waitedNanos = System.nanoTime() - countedFromNanos;
         try {
             unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
             cluster = client.status();
@@ -125,12 +139,13 @@ final class Closer {
             }
         } finally {
             lookedAtNanos = System.nanoTime();
+            countedFromNanos = lookedAtNanos;
         }
     }
 
     /** An outage of the cluster, or of all of Kafka, must not use up a lagging partition's time. */
     void noteOutage() {
-        lookedAtNanos = System.nanoTime();
+        countedFromNanos = System.nanoTime();
     }
 
     private void holdFrom(long time) {
@@ -155,6 +170,7 @@ final class Closer {
             throws InterruptedException {
         long start = System.nanoTime();
         List<Sighting> sightings = sightings(consumer);
+        partitions = sightings.size();
         long lookNanos = System.nanoTime() - start;
         // An unreachable partition makes each look slow, and the others still need their share of the time.
         lookIntervalNanos = Math.max(MIN_LOOK_INTERVAL.toNanos(), lookNanos);

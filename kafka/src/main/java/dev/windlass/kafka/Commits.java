@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 
@@ -16,7 +17,8 @@ import org.apache.kafka.common.KafkaException;
  * debt, or its position if it has none. Its metadata is a line of words:
  *
  * <pre>
- * windlass 5 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID OFFSET EPOCH DEBT_LENGTH,[GAP:LENGTH:REASON,]... FIRM_TIME
+ * windlass 5 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID OFFSET EPOCH DEBT_LENGTH,[GAP:LENGTH:REASON,]...
+ *     PAGE_SERIES:FROM:UNTIL FIRM_TIME LINKS RECOVERED_AT TURN READ_RANGES REJECTED_RANGES
  *     and then as in format 4, from LEADER_EPOCH on
  * windlass 4 TOPIC_ID OFFSET LEADER_EPOCH [EPOCH:REACHED,]... TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
  *     [lost [KEY END_OFFSET END_EPOCH]...]
@@ -24,6 +26,8 @@ import org.apache.kafka.common.KafkaException;
  * windlass 2 TIME LAST_TIME [KEY END_OFFSET]...
  * windlass 1 TIME LAST_TIME [KEY END_OFFSET]
  * </pre>
+ *
+ * <p>Ranges are {@code [EPOCH:FROM:LENGTH,]...} in base 36. A memo is the same line with slashes for spaces.
  *
  * @param topicId tells the topic from others that have had its name
  */
@@ -39,12 +43,18 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         words.add(committed.offset() + " " + clusterId);
         words.add(bookmark.offset() + " " + bookmark.position().epoch());
         words.add(wordOf(debt));
+        words.add(debt.pages().series() + ":" + debt.pages().from() + ":"
+                + debt.pages().until());
+        Times times = bookmark.times();
+        words.add(times.firm() + " " + times.links() + " " + times.recoveredAt());
+        Judged judged = bookmark.judged();
+        words.add(judged.turn() + " " + wordOf(judged.read()) + " " + wordOf(judged.rejected()));
         Progress progress = bookmark.progress();
-        words.add(bookmark.times().firm() + " " + progress.leaderEpoch());
+        words.add(Integer.toString(progress.leaderEpoch()));
         words.add(progress.reached().stream()
                 .map(end -> end.epoch() + ":" + end.offset() + ",")
                 .collect(joining()));
-        words.add(bookmark.times().tip() + " " + bookmark.times().last());
+        words.add(times.tip() + " " + times.last());
         addBatches(bookmark.intents(), words);
         if (!bookmark.lost().isEmpty()) {
             addBatches(bookmark.lost(), words.add(LOST));
@@ -52,7 +62,36 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         return committed.with(words.toString());
     }
 
-    private static String wordOf(Debt debt) {
+    String writeMemo(Bookmark bookmark) {
+        return write(bookmark).metadata().replace(' ', '/');
+    }
+
+    Bookmark readMemo(String memo) {
+        List<String> words = List.of(memo.split("/", -1));
+        return read(new OffsetAndMetadata(Long.parseLong(words.get(3)), String.join(" ", words)))
+                .orElseThrow();
+    }
+
+    private static String wordOf(List<Judged.Range> ranges) {
+        return ranges.stream()
+                .map(range -> LongStream.of(range.epoch(), range.from(), range.length())
+                        .mapToObj(number -> Long.toString(number, Character.MAX_RADIX))
+                        .collect(joining(":", "", ",")))
+                .collect(joining());
+    }
+
+    private static List<Judged.Range> ranges(String word) {
+        return Arrays.stream(word.split(",", -1))
+                .filter(range -> !range.isEmpty())
+                .map(range -> Arrays.stream(range.split(":", -1))
+                        .mapToLong(number -> Long.parseLong(number, Character.MAX_RADIX))
+                        .toArray())
+                .map(range -> new Judged.Range((int) range[0], range[1], range[1] + range[2]))
+                .toList();
+    }
+
+    /** Leaves out the debt's start and its pages. */
+    static String wordOf(Debt debt) {
         StringBuilder word = new StringBuilder((debt.until() - debt.from()) + ",");
         long offset = debt.from();
         for (Debt.Span span : debt.rejected()) {
@@ -111,16 +150,22 @@ record Commits(String topic, String topicId, String group, String clusterId) {
             throw otherCluster();
         }
         Position position = new Position(Long.parseLong(words.get(1)), Integer.parseInt(words.get(2)));
-        Bookmark rest = bookmarkWithEpochs(position, from(5, words));
+        String[] pages = words.get(4).split(":", -1);
+        long[] numbers = words.subList(5, 9).stream().mapToLong(Long::parseLong).toArray();
+        Bookmark rest = bookmarkWithEpochs(position, from(11, words));
         return new Bookmark(
                 rest.progress(),
-                debt(committedOffset, words.get(3)),
-                rest.times().withFirm(Long.parseLong(words.get(4))),
+                debt(
+                        committedOffset,
+                        words.get(3),
+                        new Debt.Pages(pages[0], Long.parseLong(pages[1]), Long.parseLong(pages[2]))),
+                new Times(numbers[0], rest.times().tip(), rest.times().last(), numbers[1], numbers[2]),
                 rest.intents(),
-                rest.lost());
+                rest.lost(),
+                new Judged(numbers[3], ranges(words.get(9)), ranges(words.get(10))));
     }
 
-    private static Debt debt(long from, String word) {
+    static Debt debt(long from, String word, Debt.Pages pages) {
         List<String> parts = List.of(word.split(",", -1));
         List<Debt.Span> spans = new ArrayList<>();
         long offset = from;
@@ -130,7 +175,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
             offset = start + Long.parseLong(fields[1]);
             spans.add(new Debt.Span(start, offset, fields[2]));
         }
-        Debt debt = new Debt(from, from + Long.parseLong(parts.getFirst()), spans);
+        Debt debt = new Debt(from, from + Long.parseLong(parts.getFirst()), pages, spans);
         return debt.isEmpty() ? Debt.NONE : debt;
     }
 

@@ -1,6 +1,7 @@
 package dev.windlass.kafka;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The records of a partition that have their verdicts, and may still lack their dead letters. Which of them are invalid shows
@@ -8,13 +9,28 @@ import java.util.List;
  *
  * @param from the offset of the first
  * @param until the offset after the last
- * @param rejected those that the cluster has rejected, in order
+ * @param pages where the cluster keeps the earlier of the spans
+ * @param rejected the others that the cluster has rejected, in order
  */
-record Debt(long from, long until, List<Span> rejected) {
+record Debt(long from, long until, Pages pages, List<Span> rejected) {
     static final Debt NONE = new Debt(0, 0, List.of());
 
     /** They take up to 700 bytes of a commit's metadata. */
     static final int MAX_SPANS = 20;
+
+    /** A series of pages. Each is found by its first offset, and ends where the next starts. */
+    record Pages(String series, long from, long until) {
+        static final Pages NONE = new Pages("", 0, 0);
+
+        boolean isEmpty() {
+            return from >= until;
+        }
+
+        /** Returns what stands for all their spans when those cannot be used. */
+        Span blurred() {
+            return new Span(from, until, Delivery.UNCONFIRMED);
+        }
+    }
 
     /** Offsets whose valid links all get a letter with one reason. */
     record Span(long from, long until, String reason) {
@@ -22,6 +38,10 @@ record Debt(long from, long until, List<Span> rejected) {
         Span blurredWith(Span later) {
             return new Span(from, later.until, Delivery.UNCONFIRMED);
         }
+    }
+
+    Debt(long from, long until, List<Span> rejected) {
+        this(from, until, Pages.NONE, rejected);
     }
 
     boolean isEmpty() {
@@ -35,8 +55,9 @@ record Debt(long from, long until, List<Span> rejected) {
                 : new Debt(
                         from,
                         Math.min(until, readUntil),
-                        rejected.stream()
-                                .filter(span -> span.from() < readUntil)
+                        Stream.concat(Stream.of(pages.blurred()), rejected.stream())
+                                .map(span -> new Span(Math.max(from, span.from()), span.until(), span.reason()))
+                                .filter(span -> span.from() < Math.min(span.until(), readUntil))
                                 .map(span ->
                                         new Span(span.from(), Math.min(span.until(), readUntil), Delivery.UNCONFIRMED))
                                 .toList());

@@ -9,7 +9,7 @@ import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.DeadLetters.Letter;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /**
  * Takes one intended batch to its end: each record is accepted by the cluster, or its dead letter is written or owed.
  *
+ * @param bookmark the committed one, which has the batch
  * @param heldTime the time whose window stays open until the batch has its verdict
  */
 record Delivery(
@@ -27,6 +28,8 @@ record Delivery(
         DeadLetters deadLetters,
         Status cluster,
         ClusterClock clock,
+        Memos memos,
+        Bookmark bookmark,
         long heldTime) {
     static final String UNCONFIRMED = "unconfirmed";
 
@@ -35,38 +38,64 @@ record Delivery(
     /** A timestamp further before its link, such as 0 or one in seconds, does not tell when the record was written. */
     private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
 
-    /** What a batch came to. {@code shownTimes} are those that tell how far its partition has come, in order. */
+    /** What became of a batch's records. {@code shownTimes} are those that tell how far its partition has come, in order. Those that are {@code kept} had a verdict before. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Outcome(long[] shownTimes, long accepted, List<Letter> letters, DeadLetters.Posting posting) {}
+    record Judgement(long[] shownTimes, long accepted, long kept, List<Letter> letters) {
+        /** Returns the records that are certain to be in no window. */
+        List<Judged.Range> rejected() {
+            return letters.stream()
+                    .filter(letter -> !letter.reason().equals(UNCONFIRMED))
+                    .map(letter -> Judged.Range.before(Position.after(letter.record())))
+                    .toList();
+        }
+    }
+
+    record Outcome(Judgement judgement, DeadLetters.Posting posting) {}
 
     Outcome deliver(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
+        Judgement judgement = judge(intent, records);
+        // Only now, so that an outage of the cluster does not write the same letters at every attempt.
+        return new Outcome(judgement, deadLetters.post(judgement.letters()));
+    }
+
+    /** Gets the verdict, and writes no letter. Records that keep an earlier verdict only show their times. */
+    Judgement judge(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records) {
         List<Link> links = new ArrayList<>();
-        List<ConsumerRecord<byte[], byte[]>> origins = new ArrayList<>();
+        List<Integer> places = new ArrayList<>();
         List<Letter> letters = new ArrayList<>();
-        for (ConsumerRecord<byte[], byte[]> record : records) {
+        long[] times = new long[records.size()];
+        Arrays.fill(times, Times.UNKNOWN);
+        for (int place = 0; place < records.size(); place++) {
+            ConsumerRecord<byte[], byte[]> record = records.get(place);
+            boolean isNew = !bookmark.judged().keepsVerdict(Position.after(record));
             try {
-                links.add(parser.parse(record));
-                origins.add(record);
+                Link link = parser.parse(record);
+                times[place] = timeShownBy(link, record);
+                if (isNew) {
+                    links.add(link);
+                    places.add(place);
+                }
             } catch (IllegalArgumentException e) {
-                letters.add(Letter.unreadable(record, e));
+                if (isNew) {
+                    letters.add(Letter.unreadable(record, e));
+                }
             }
         }
         Verdict verdict = send(intent, links);
-        boolean isForgotten = intent.mayBeForgotten(clock.millis());
-        // Late links count, or the few from fast clocks among them would seem to come in a row.
-        BitSet disregarded = new BitSet();
         for (Verdict.Rejection rejection : verdict.rejected()) {
-            disregarded.set(rejection.index(), !rejection.reason().equals("late"));
-            letters.add(Letter.rejected(origins.get(rejection.index()), isForgotten ? doubted(rejection) : rejection));
+            int place = places.get(rejection.index());
+            // Late links count, or the few from fast clocks among them would seem to come in a row.
+            if (!rejection.reason().equals("late")) {
+                times[place] = Times.UNKNOWN;
+            }
+            letters.add(Letter.rejected(records.get(place), intent.hasTurn() ? rejection : doubted(rejection)));
         }
         letters.sort(Comparator.comparingLong(letter -> letter.record().offset()));
-        // Only now, so that an outage of the cluster does not write the same letters at every attempt.
-        DeadLetters.Posting posting = deadLetters.post(letters);
-        long[] shownTimes = IntStream.range(0, links.size())
-                .filter(index -> !disregarded.get(index))
-                .mapToLong(index -> timeShownBy(links.get(index), origins.get(index)))
-                .toArray();
-        return new Outcome(shownTimes, verdict.accepted(), letters, posting);
+        return new Judgement(
+                Arrays.stream(times).filter(time -> time != Times.UNKNOWN).toArray(),
+                verdict.accepted(),
+                records.size() - verdict.accepted() - letters.size(),
+                letters);
     }
 
     /** A link that was accepted under a key that the cluster has since forgotten may be late or denied by now. */
@@ -75,12 +104,12 @@ record Delivery(
             return rejection;
         }
         String detail = "It is " + rejection.reason()
-                + " now, but its batch is so old that the cluster may have accepted it before and forgotten that";
+                + " now, but its batch is from an earlier release, so the cluster may have accepted it before and forgotten that";
         return new Verdict.Rejection(rejection.index(), UNCONFIRMED, detail);
     }
 
     /** A link from after its record was written comes from a fast clock, and says nothing of the records behind it. */
-    private static long timeShownBy(Link link, ConsumerRecord<?, ?> origin) {
+    static long timeShownBy(Link link, ConsumerRecord<?, ?> origin) {
         long written = origin.timestamp();
         boolean isKnown = written != ConsumerRecord.NO_TIMESTAMP && link.time() - MAX_CLOCK_LEAD_MILLIS <= written;
         return isKnown ? Math.min(link.time(), written) : link.time();
@@ -90,7 +119,7 @@ record Delivery(
         if (links.isEmpty()) {
             return new Verdict(0, List.of());
         }
-        Batch batch = intent.encode(links).holding(heldTime);
+        Batch batch = memos.encode(intent, links, bookmark).holding(heldTime);
         if (cluster.isOnManualClock()) {
             // One partition may be far ahead of the watermark without being wrong, but not far ahead of the present.
             long present = cluster.windowOf(clock.millis());

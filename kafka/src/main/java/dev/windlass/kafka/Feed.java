@@ -13,6 +13,11 @@ import org.apache.kafka.common.TopicPartition;
 final class Feed {
     private static final long MAX_BYTES = 16 << 20;
 
+    /** A batch then fits the smallest node's limit of 4 MiB, even if its ids are all quotes. */
+    private static final long MAX_BATCH_BYTES = 3_500_000;
+
+    private static final long MAX_BYTES_PER_LINK = 700;
+
     /** The bookmark's first intents, as far as all their records are fetched. */
     private final Deque<Parcel> parcels = new ArrayDeque<>();
 
@@ -29,12 +34,12 @@ final class Feed {
     private boolean ended;
 
     /** The bookmark must be {@linkplain Bookmark#in in} the log. */
-    Feed(TopicPartition partition, LeaderLog log, Bookmark bookmark) {
+    Feed(TopicPartition partition, LeaderLog log, Bookmark bookmark, OwedLetters.Shelf shelf) {
         this.partition = partition;
         this.log = log;
         this.bookmark = bookmark;
         position = bookmark.position();
-        owed = new OwedLetters(bookmark.debt());
+        owed = new OwedLetters(bookmark.debt(), shelf);
     }
 
     int partition() {
@@ -98,25 +103,51 @@ final class Feed {
     }
 
     /**
-     * Decides on another batch, if there are records for one. Only a full batch joins others that are under way, since
-     * the cluster must remember each key for an hour.
+     * Decides on another batch, if there are records for one. Only a full batch joins others that are under way.
      */
-    void cut(boolean mayJoinOthers, long nowMillis) {
+    void cut(boolean mayJoinOthers, int batchLinks) {
         int intents = bookmark.intents().size();
         boolean isDue = intents == 0
                 ? !loose.isEmpty()
                 : mayJoinOthers
                         && intents < Bookmark.MAX_INTENTS
                         && intents == parcels.size()
-                        && loose.size() >= Batch.SAFE_LINKS;
+                        && loose.size() >= batchLinks;
         if (isDue) {
-            // Within one epoch, so that any later log shows exactly how much of the batch it still has.
-            int last = Math.min(loose.size(), Batch.SAFE_LINKS) - 1;
-            while (!loose.get(last).leaderEpoch().equals(loose.getFirst().leaderEpoch())) {
-                last--;
-            }
-            bookmark = bookmark.intending(Bookmark.Intent.until(Position.after(loose.get(last)), nowMillis));
+            bookmark = bookmark.intendingUntil(Position.after(loose.get(recordsOfNextBatch(batchLinks) - 1)));
             pack();
+        }
+    }
+
+    /** A batch stays within one epoch, so that any later log shows exactly how much of it is still there. */
+    private int recordsOfNextBatch(int batchLinks) {
+        int count = 0;
+        long batchBytes = 0;
+        while (count < Math.min(loose.size(), batchLinks)
+                && batchBytes < MAX_BATCH_BYTES
+                && loose.get(count).leaderEpoch().equals(loose.getFirst().leaderEpoch())) {
+            batchBytes += Math.min(MAX_BYTES_PER_LINK, bytesOf(loose.get(count++)));
+        }
+        return count;
+    }
+
+    /** Takes a time that the partition has reached by what its undelivered records show. */
+    void noteReached(long time) {
+        bookmark = bookmark.withTimes(
+                bookmark.times().withFirm(Math.max(bookmark.times().firm(), time)));
+    }
+
+    /** Tells the partition's later readers, and sources that start, how long to wait for its producers. */
+    void noteRecovery(long recoveredAt) {
+        bookmark = bookmark.withTimes(bookmark.times().recoveringUntil(recoveredAt));
+    }
+
+    /** Makes the bookmark's debt exact, or throws why the cluster has not taken its pages. */
+    void shelveDebt() {
+        try {
+            owed.shelve();
+        } finally {
+            bookmark = bookmark.owing(owed.debt());
         }
     }
 
@@ -125,12 +156,14 @@ final class Feed {
         bytes -= parcels.removeFirst().records().stream()
                 .mapToLong(Feed::bytesOf)
                 .sum();
+        Delivery.Judgement judgement = outcome.judgement();
         if (outcome.posting().isOwed()) {
-            owed.add(outcome.letters(), outcome.posting().attempt());
+            owed.add(judgement.letters(), outcome.posting().attempt());
         }
-        Times times = bookmark.times().after(outcome.shownTimes());
+        Times times = bookmark.times().after(judgement.shownTimes()).counting(judgement.accepted() + judgement.kept());
         bookmark = bookmark.settling(
-                        times.withFirm(recentTimes.add(outcome.shownTimes()).orElse(times.firm())))
+                        times.withFirm(recentTimes.add(judgement.shownTimes()).orElse(times.firm())),
+                        judgement.rejected())
                 .owing(owed.debt());
         pack();
     }

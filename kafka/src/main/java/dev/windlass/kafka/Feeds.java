@@ -41,6 +41,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private final LogProbe probe;
     private final Topics topics;
     private final Commits commits;
+    private final Recall recall;
     private final Map<TopicPartition, Long> starts;
     private final Leaders leaders;
 
@@ -51,6 +52,9 @@ final class Feeds implements ConsumerRebalanceListener {
 
     /** With no bookmark, the group has never read the partition. */
     private final Map<TopicPartition, Optional<Bookmark>> waiting = new HashMap<>();
+
+    /** What the cluster knows of waiting partitions beyond their commits. */
+    private final Map<TopicPartition, Judged> recalled = new HashMap<>();
 
     private final Map<TopicPartition, Bookmark> committed = new HashMap<>();
 
@@ -68,12 +72,14 @@ final class Feeds implements ConsumerRebalanceListener {
             LogProbe probe,
             Topics topics,
             Commits commits,
+            Recall recall,
             Map<TopicPartition, Long> starts) {
         this.starts = starts;
         this.consumer = consumer;
         this.probe = probe;
         this.topics = topics;
         this.commits = commits;
+        this.recall = recall;
         leaders = new Leaders(topics);
     }
 
@@ -160,7 +166,7 @@ final class Feeds implements ConsumerRebalanceListener {
     }
 
     /** Reads the bookmarks of new partitions. This may time out, so it is not done inside a rebalance. */
-    private void admitAssigned() {
+    private void admitAssigned() throws InterruptedException {
         Set<TopicPartition> added = new HashSet<>(assigned);
         added.removeAll(feeds.keySet());
         added.removeAll(waiting.keySet());
@@ -168,13 +174,18 @@ final class Feeds implements ConsumerRebalanceListener {
             return;
         }
         Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(added);
+        added.forEach(this::park);
         for (TopicPartition partition : added) {
-            waiting.put(
-                    partition,
-                    Optional.ofNullable(found.get(partition))
-                            .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset())))
-                            .or(() -> Optional.ofNullable(starts.get(partition)).map(Bookmark::at)));
-            park(partition);
+            Optional<Bookmark> bookmark = Optional.ofNullable(found.get(partition))
+                    .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset())))
+                    .or(() -> Optional.ofNullable(starts.get(partition)).map(Bookmark::at));
+            try {
+                recall.after(bookmark.map(known -> known.judged().turn()).orElse(0L), partition)
+                        .ifPresent(judged -> recalled.put(partition, judged));
+                waiting.put(partition, bookmark);
+            } catch (RetriableException e) {
+                problems.add("Cannot read the last batches of " + partition + " again: " + e.getMessage());
+            }
         }
     }
 
@@ -213,9 +224,10 @@ final class Feeds implements ConsumerRebalanceListener {
         for (var answer : leaders.poll(assigned).entrySet()) {
             TopicPartition partition = answer.getKey();
             Feed feed = feeds.get(partition);
-            if (feed == null) {
+            if (waiting.containsKey(partition)) {
                 open(partition, Math.max(answer.getValue(), fetchedEpochs.getOrDefault(partition, Position.NO_EPOCH)));
-            } else if (answer.getValue() > feed.bookmark().progress().leaderEpoch()) {
+            } else if (feed != null
+                    && answer.getValue() > feed.bookmark().progress().leaderEpoch()) {
                 end(partition);
             }
         }
@@ -231,11 +243,15 @@ final class Feeds implements ConsumerRebalanceListener {
             return;
         }
         Bookmark before = known.orElseGet(() -> Bookmark.at(log.firstUnread().offset()));
+        Judged judged = recalled.remove(partition);
+        if (judged != null) {
+            before = before.recalling(judged);
+        }
         Bookmark after = before.in(log);
         reportLoss(partition, before, after);
         consumer.seek(partition, after.offset());
         waiting.remove(partition);
-        feeds.put(partition, new Feed(partition, log, after));
+        feeds.put(partition, new Feed(partition, log, after, recall.memos().apply(partition.partition())));
     }
 
     private void reportLoss(TopicPartition partition, Bookmark before, Bookmark after) {
@@ -297,7 +313,7 @@ final class Feeds implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        Stream.of(feeds, waiting, committed, fetchedEpochs).forEach(map -> partitions.forEach(map::remove));
+        Stream.of(feeds, waiting, recalled, committed, fetchedEpochs).forEach(map -> partitions.forEach(map::remove));
         partitions.forEach(assigned::remove);
     }
 }

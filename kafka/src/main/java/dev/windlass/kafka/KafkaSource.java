@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import dev.windlass.client.Batch;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
@@ -14,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -34,10 +37,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Feeds a cluster from a Kafka topic, as one member of a consumer group.
  *
- * <p>The source commits the key and the last offset of a batch; sends it; writes its dead letters; and only then commits
+ * <p>The source commits the turn and the last offset of a batch; sends it; writes its dead letters; and only then commits
  * the offset past it. Letters that Kafka does not take promptly become a {@link Debt}, which holds back only the offset. Whoever takes over a partition finds the intended batches in the commit and sends exactly those
  * again, so the cluster counts them once. A member that has lost a partition cannot commit, and so can never send a batch
- * that its successor does not know of.
+ * that its successor does not know of. If the commit is reset or lost, the cluster tells what it has got: see {@link Memos}.
  *
  * <p>Kafka may lose or delete records meanwhile: see {@link Progress} and {@link LeaderLog}.
  *
@@ -49,10 +52,19 @@ public final class KafkaSource {
     /** Past this many batches, a partition gets another only if it has none. */
     private static final int MAX_UNDER_WAY = 32;
 
+    /** A window needs room for one batch of each partition, whatever later windows those reach into. So they share this many links. */
+    private static final int LINKS_OF_FIRST_BATCHES = 16 * Batch.SAFE_LINKS;
+
+    private static final int MIN_BATCH_LINKS = 200;
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
-    /** A conflict is a watermark call that lost a race with the switch to the wall clock. */
-    private static final Set<Integer> PASSING = Set.of(WindlassException.NO_ANSWER, HttpURLConnection.HTTP_CONFLICT);
+    /**
+     * A conflict is a watermark call that lost a race with the switch to the wall clock, or a batch that the partition's next reader has
+     * finished. A call is not found on a node that has yet to be upgraded.
+     */
+    private static final Set<Integer> PASSING =
+            Set.of(WindlassException.NO_ANSWER, HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_NOT_FOUND);
 
     private final SourceSettings settings;
     private final WindlassClient client;
@@ -121,9 +133,26 @@ public final class KafkaSource {
                 DeadLetters deadLetters = new DeadLetters(settings)) {
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster());
             Repayment repayment = new Repayment(settings, parser, deadLetters);
-            Feeds feeds = new Feeds(consumer, probe, topics, commits, start.offsets());
+            IntFunction<Memos> memos = partition -> new Memos(client, commits, partition);
+            BiFunction<Integer, Bookmark, Delivery> deliveries = (partition, bookmark) -> new Delivery(
+                    client,
+                    parser,
+                    deadLetters,
+                    closer.cluster(),
+                    closer.clock(),
+                    memos.apply(partition),
+                    bookmark,
+                    closer.timeHeldBy(partition));
+            Feeds feeds = new Feeds(
+                    consumer,
+                    probe,
+                    topics,
+                    commits,
+                    new Recall(settings, commits, memos, deliveries),
+                    start.offsets());
             runningFeeds = feeds;
-            try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+                    Scouts scouts = new Scouts(settings, parser, probe, closer)) {
                 while (!stopping) {
                     tolerating(closer, () -> {
                         closer.look(consumer);
@@ -133,7 +162,8 @@ public final class KafkaSource {
                         feeds.fetch();
                         settle(feeds);
                         repay(feeds, repayment);
-                        send(feeds, closer, deadLetters, senders);
+                        send(feeds, closer, deliveries, senders);
+                        scouts.tend(feeds.all());
                         endRound(feeds);
                     });
                 }
@@ -247,9 +277,17 @@ public final class KafkaSource {
                         .filter(_ -> parcel == feed.parcels().getFirst())
                         .ifPresent(outcome -> {
                             feed.settle(outcome);
-                            tally.count(outcome.accepted(), outcome.letters(), System.nanoTime());
+                            tally.count(
+                                    outcome.judgement().accepted(),
+                                    outcome.judgement().letters(),
+                                    System.nanoTime());
                         });
                 parcel.failure().ifPresent(this::tolerate);
+            }
+            try {
+                feed.shelveDebt();
+            } catch (WindlassException e) {
+                tolerate(e);
             }
         }
     }
@@ -258,7 +296,7 @@ public final class KafkaSource {
         for (Feed feed : feeds.all()) {
             try {
                 feed.repay(repayment);
-            } catch (KafkaException e) {
+            } catch (KafkaException | WindlassException e) {
                 tolerate(e);
             }
             if (feed.lettersOverdue().compareTo(Topics.ANSWER_PATIENCE) > 0) {
@@ -269,18 +307,22 @@ public final class KafkaSource {
         }
     }
 
-    private void send(Feeds feeds, Closer closer, DeadLetters deadLetters, ExecutorService senders)
+    private void send(
+            Feeds feeds, Closer closer, BiFunction<Integer, Bookmark, Delivery> deliveries, ExecutorService senders)
             throws InterruptedException {
+        int batchLinks = Math.clamp(
+                LINKS_OF_FIRST_BATCHES / Math.max(1, closer.partitions()), MIN_BATCH_LINKS, Batch.SAFE_LINKS);
         // Those that are furthest behind keep the windows open, so they get the room first.
         feeds.all().stream()
                 .filter(feed -> !closer.isFarAhead(feed))
-                .sorted(Comparator.comparingLong(closer::timeHeldBy))
+                .sorted(Comparator.comparingLong(feed -> closer.timeHeldBy(feed.partition())))
+                .forEach(feed -> feed.cut(hasRoomFor(feed, feeds, closer), batchLinks));
+        feeds.all()
                 .forEach(feed ->
-                        feed.cut(hasRoomFor(feed, feeds, closer), closer.clock().millis()));
+                        feed.noteRecovery(closer.standingOf(feed.partition()).recoveredAt()));
         feeds.commit();
         for (Feed feed : feeds.all()) {
-            Delivery delivery = new Delivery(
-                    client, parser, deadLetters, closer.cluster(), closer.clock(), closer.timeHeldBy(feed));
+            Delivery delivery = deliveries.apply(feed.partition(), feed.bookmark());
             feed.parcels().forEach(parcel -> parcel.send(delivery, senders));
         }
     }

@@ -36,4 +36,9 @@ public record SourceSettings(
     public String toString() {
         return "SourceSettings[topic=" + topic + ", group=" + group + "]";
     }
+
+    /** On a live topic, a window waits for the longer of the grace and the time after which a partition is idle. */
+    Duration idleBeyondGrace() {
+        return idleAfter.compareTo(grace) > 0 ? idleAfter.minus(grace) : Duration.ZERO;
+    }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While records are unread, only the firm time counts. The tip counts once all that Kafka had at some moment has been
  * delivered, and no further than that moment. On a live topic, a partition with nothing to read follows the clock.
+ * So does one whose records up to such a moment were all rejected, since no window waits for those.
  *
  * <p>When a broker fails, producers keep their records back until they have noticed. So the partition gets no further than the
  * moment before the failure, until they have had time to send them.
@@ -19,8 +20,13 @@ final class Standing {
     /** Healthy followers copy a record within milliseconds. */
     private static final Duration REPLICATION_PATIENCE = Duration.ofSeconds(1);
 
-    /** Where the partition ended at a moment. */
-    private record Mark(Position end, long atMillis) {}
+    /**
+     * Where the partition ended at a moment.
+     *
+     * @param links how many of its links had been accepted by then
+     * @param othersWindow the window that the partitions with new links had reached
+     */
+    private record Mark(Position end, long atMillis, long links, long othersWindow) {}
 
     private final SourceSettings settings;
     private @Nullable Sighting last;
@@ -29,6 +35,10 @@ final class Standing {
     /** Since when the partition has looked the same. */
     private long unchangedSince;
 
+    /** The first mark since the last accepted link. */
+    private @Nullable Mark firstQuiet;
+
+    private long excusedWindow = -1;
     private @Nullable Mark ahead;
     private long tipAtLastMark = Times.UNKNOWN;
     private long provenTip = Times.UNKNOWN;
@@ -43,7 +53,11 @@ final class Standing {
     }
 
     /** Takes a sighting from just after {@code nowMillis}, when links before {@code openFromMillis} are late. */
-    void see(Sighting sighting, long nowMillis, long openFromMillis, boolean live) {
+    void see(Sighting sighting, long nowMillis, long openFromMillis, long othersWindow, boolean live) {
+        if (last == null) {
+            // An earlier source may have seen a failure.
+            recoveredAt = Math.min(sighting.times().recoveredAt(), nowMillis + RECOVERY.toMillis());
+        }
         if (last == null && !live) {
             healthyAt = nowMillis;
         }
@@ -59,13 +73,7 @@ final class Standing {
         interrupted = false;
         waitsForProducers |= !isRecovering();
         last = sighting;
-        passMarks(sighting, openFromMillis);
-        if (live && isCaughtUp()) {
-            // A window waits for the longer of the grace and the time after which a partition is idle.
-            long beyondGrace =
-                    Math.max(0, settings.idleAfter().minus(settings.grace()).toMillis());
-            quietUntil = nowMillis - beyondGrace;
-        }
+        passMarks(sighting, openFromMillis, othersWindow, live);
     }
 
     /** Notes that no broker answered, so that producers may have been kept out too. */
@@ -95,12 +103,59 @@ final class Standing {
     }
 
     boolean isIdle() {
-        return isCaughtUp() && seenAt - unchangedSince >= settings.idleAfter().toMillis();
+        return isCaughtUp() && hasBeenQuietUntil(seenAt);
+    }
+
+    /** Tells whether no link has been accepted since the partition last had none to read. */
+    boolean isQuiet() {
+        return last != null
+                && firstQuiet != null
+                && firstQuiet.links() == last.times().links();
+    }
+
+    /** Returns the window that the others had reached when this partition was last known to be idle. */
+    long excusedWindow() {
+        return excusedWindow;
+    }
+
+    /** Returns where the partition ended just after {@link #seenAt}, if that is known. */
+    @Nullable
+    Position end() {
+        return last == null ? null : last.end();
+    }
+
+    long seenAt() {
+        return seenAt;
+    }
+
+    /** Returns until when its producers may keep records back. */
+    long recoveredAt() {
+        return recoveredAt;
     }
 
     /** Tells whether a batch has had no verdict since the last sighting. */
     boolean awaitsVerdict(Sighting next) {
         return last != null && last.sending() && next.sending() && last.read().equals(next.read());
+    }
+
+    private boolean hasBeenQuietUntil(long millis) {
+        return firstQuiet != null
+                && millis - firstQuiet.atMillis() >= settings.idleAfter().toMillis();
+    }
+
+    /** Takes a mark up to which the partition has had no link to accept. */
+    private void noteQuiet(Mark mark, boolean live) {
+        if (firstQuiet == null || firstQuiet.links() != mark.links()) {
+            firstQuiet = mark;
+        }
+        if (isRecovering()) {
+            return;
+        }
+        if (live) {
+            quietUntil = mark.atMillis() - settings.idleBeyondGrace().toMillis();
+        } else if (hasBeenQuietUntil(mark.atMillis())) {
+            excusedWindow = mark.othersWindow();
+        }
     }
 
     private boolean isRecovering() {
@@ -115,7 +170,8 @@ final class Standing {
 
     private boolean showsFailure(Sighting sighting) {
         Position end = sighting.end();
-        Position endBefore = last == null ? null : last.end();
+        // At first, the commit tells which leader the last reader had.
+        Position endBefore = last != null ? last.end() : sighting.read().hasEpoch() ? sighting.read() : null;
         return interrupted
                 || end == null
                 || (endBefore != null && endBefore.epoch() != end.epoch())
@@ -126,12 +182,12 @@ final class Standing {
      * A tip must stand at two marks in a row, since the first may have fallen just behind a few links from a fast clock. One of
      * late links is passed over: no window gains by waiting for those, and with many partitions one always has such a tip.
      */
-    private void passMarks(Sighting sighting, long openFromMillis) {
+    private void passMarks(Sighting sighting, long openFromMillis, long othersWindow, boolean live) {
         Position end = sighting.end();
         if (end == null) {
             return;
         }
-        Mark now = new Mark(end, seenAt);
+        Mark now = new Mark(end, seenAt, sighting.times().links(), othersWindow);
         if (ahead == null
                 || ahead.end().epoch() != end.epoch()
                 || sighting.read().equals(end)) {
@@ -143,6 +199,9 @@ final class Standing {
             if (tip >= openFromMillis) {
                 provenTip = Math.min(tipAtLastMark, tip);
                 tipAtLastMark = tip;
+            }
+            if (ahead.links() == now.links() && !sighting.hidesRecords()) {
+                noteQuiet(ahead, live);
             }
             ahead = now;
         }

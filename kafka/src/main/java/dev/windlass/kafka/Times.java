@@ -6,10 +6,16 @@ package dev.windlass.kafka;
  * @param firm a time that so many of its latest links have reached that the unread ones need not be waited for
  * @param tip where its very last links stand. They may come from a fast clock, so unread links can still prove it wrong.
  * @param last the time of the last link
+ * @param links how many of its links were accepted, or kept an earlier verdict
+ * @param recoveredAt until when its producers may keep records back after a broker's failure
  */
-record Times(long firm, long tip, long last) {
+record Times(long firm, long tip, long last, long links, long recoveredAt) {
     static final long UNKNOWN = Long.MIN_VALUE;
     static final Times NONE = new Times(UNKNOWN, UNKNOWN, UNKNOWN);
+
+    Times(long firm, long tip, long last) {
+        this(firm, tip, last, 0, UNKNOWN);
+    }
 
     /** It takes two links in a row to move the tip, either way. */
     Times after(long... linkTimes) {
@@ -19,10 +25,18 @@ record Times(long firm, long tip, long last) {
             nextTip = Math.clamp(nextTip, Math.min(previous, time), Math.max(previous, time));
             previous = time;
         }
-        return new Times(firm, nextTip, previous);
+        return new Times(firm, nextTip, previous, links, recoveredAt);
     }
 
     Times withFirm(long time) {
-        return new Times(time, tip, last);
+        return new Times(time, tip, last, links, recoveredAt);
+    }
+
+    Times counting(long more) {
+        return new Times(firm, tip, last, links + more, recoveredAt);
+    }
+
+    Times recoveringUntil(long time) {
+        return new Times(firm, tip, last, links, time);
     }
 }

@@ -26,6 +26,10 @@ final class Watermark {
     private final Map<Integer, Long> leftBehind = new HashMap<>();
 
     private long firstOpenWindow;
+
+    /** The window that the partitions with new links had all reached at the last call. */
+    private long activeWindow = -1;
+
     private long slowestWindow = Long.MAX_VALUE;
     private Duration held = Duration.ZERO;
     private boolean holding;
@@ -48,11 +52,12 @@ final class Watermark {
         boolean outOfPatience = held.compareTo(settings.maxHold()) >= 0;
         boolean live = settings.live() || !cluster.isOnManualClock();
         long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
+        long slowestActive = Long.MAX_VALUE;
         slowestWindow = Long.MAX_VALUE;
         for (Sighting sighting : sightings) {
             int partition = sighting.partition();
             Standing standing = standingOf(partition);
-            standing.see(sighting, nowMillis, cluster.startOf(clusterFirstOpen), live);
+            standing.see(sighting, nowMillis, cluster.startOf(clusterFirstOpen), activeWindow, live);
             if (outOfPatience && windowReached(standing.time(), cluster) <= firstOpenWindow) {
                 // The wait for its producers may be all that has kept it from being read.
                 standing.giveUpOnProducers();
@@ -65,7 +70,7 @@ final class Watermark {
             if (leftBehind.containsKey(partition) || (standing.isIdle() && !live)) {
                 continue;
             }
-            if (outOfPatience && window <= firstOpenWindow) {
+            if (outOfPatience && Math.max(window, standing.excusedWindow()) <= firstOpenWindow) {
                 leftBehind.put(partition, standing.time());
                 LOG.warn(
                         "Partition {} has held window {} for {} s. Its links are late until it catches up",
@@ -73,9 +78,11 @@ final class Watermark {
                         firstOpenWindow,
                         held.toSeconds());
             } else {
-                slowestWindow = Math.min(slowestWindow, window);
+                slowestWindow = Math.min(slowestWindow, Math.max(window, standing.excusedWindow()));
+                slowestActive = standing.isQuiet() ? slowestActive : Math.min(slowestActive, window);
             }
         }
+        activeWindow = Math.min(slowestActive, fastest);
         moveTo(Math.min(slowestWindow, fastest));
         holding = fastest > firstOpenWindow;
         return firstOpenWindow;
@@ -97,7 +104,7 @@ final class Watermark {
         return windowReached(time, cluster) - cluster.futureWindows() > Math.max(slowestWindow, firstOpenWindow);
     }
 
-    private Standing standingOf(int partition) {
+    Standing standingOf(int partition) {
         return standings.computeIfAbsent(partition, _ -> new Standing(settings));
     }
 

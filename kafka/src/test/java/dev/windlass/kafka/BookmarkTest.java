@@ -26,6 +26,18 @@ class BookmarkTest {
     }
 
     @Test
+    void noLaterBatchTakesTheKeyOfOneThatMayComeBack() {
+        Bookmark bookmark =
+                Bookmark.at(0).movedTo(READ).intendingUntil(FIRST.end()).in(CUT);
+        int slot = Intent.slotOf(bookmark.lost().getFirst().turn());
+
+        for (int batch = 0; batch < 2 * Intent.SLOTS; batch++) {
+            bookmark = bookmark.settling(Times.NONE, List.of()).intendingUntil(new Position(20 + batch, 3));
+            assertThat(Intent.slotOf(bookmark.intents().getFirst().turn())).isNotEqualTo(slot);
+        }
+    }
+
+    @Test
     void batchesThatComeBackAreAsTheyWere() {
         Bookmark back = BOOKMARK.in(CUT).in(new LeaderLog(4, READ, WHOLE));
 
@@ -37,8 +49,10 @@ class BookmarkTest {
     void batchesThatComeBackTakeThePlaceOfThoseOfTheOtherLog() {
         Intent other = new Intent("other", new Position(40, 3));
 
-        Bookmark back =
-                BOOKMARK.in(CUT).settling(Times.NONE).intending(other).in(new LeaderLog(4, new Position(15, 1), WHOLE));
+        Bookmark back = BOOKMARK.in(CUT)
+                .settling(Times.NONE, List.of())
+                .intending(other)
+                .in(new LeaderLog(4, new Position(15, 1), WHOLE));
 
         assertThat(back.intents()).containsExactly(FIRST, SECOND);
         assertThat(back.lost()).containsExactly(other);

@@ -205,7 +205,7 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
-    void anOffsetThatAToolMovedDropsTheBatchesInItsMetadata() throws Exception {
+    void anOffsetThatAToolMovedUnderTheOldMetadataCountsNothingTwice() throws Exception {
         produce(0, 0, 10, 0);
         readUpTo(10);
         produce(0, 10, 20, 0);
@@ -214,7 +214,7 @@ class ChangedLogTest extends SourceFixture {
 
         readUpTo(20);
 
-        assertThat(cluster.accepted().stream().skip(20)).containsExactlyElementsOf(ids(20).subList(5, 20));
+        assertThat(cluster.accepted()).isEqualTo(ids(20));
     }
 
     @Test

@@ -14,22 +14,22 @@ import org.junit.jupiter.api.Test;
 class CommitsTest {
     private static final String CLUSTER = "0f8fad5b-d9cb-469f-a165-70867728950e";
     private static final Times OLD_TIMES = new Times(Times.UNKNOWN, 5, 6);
-    private static final long NOW = 1_800_000_000_000L;
 
     private final Commits commits = new Commits("links", "id", "group", CLUSTER);
 
     @Test
     void aBookmarkSurvivesACommit() {
         Bookmark bookmark = Bookmark.at(3)
-                .intending(Intent.until(new Position(5, 1), NOW))
-                .intending(Intent.until(new Position(8, 1), NOW))
-                .settling(new Times(6, 7, 8))
+                .intendingUntil(new Position(5, 1))
+                .intendingUntil(new Position(8, 1))
+                .settling(new Times(6, 7, 8, 9, 10), List.of(new Judged.Range(1, 3, 4)))
                 .in(new LeaderLog(2, new Position(5, 1), List.of(new Position(5, 1), new Position(9, 2))))
                 .movedTo(new Position(6, 2))
-                .intending(Intent.until(new Position(9, 2), NOW))
-                .intending(Intent.until(Position.at(12), NOW));
+                .intendingUntil(new Position(9, 2))
+                .intendingUntil(Position.at(12));
 
         assertThat(commits.read(commits.write(bookmark))).contains(bookmark);
+        assertThat(commits.readMemo(commits.writeMemo(bookmark))).isEqualTo(bookmark);
         assertThat(commits.read(commits.write(Bookmark.at(3)))).contains(Bookmark.at(3));
     }
 
@@ -42,14 +42,21 @@ class CommitsTest {
             progress = progress.movedTo(new Position(offset, epoch + more));
         }
         List<Intent> batches =
-                Collections.nCopies(Bookmark.MAX_INTENTS, Intent.until(new Position(offset, epoch), NOW));
+                Collections.nCopies(Bookmark.MAX_INTENTS, new Intent("100000000000", new Position(offset, epoch)));
         long far = 1_000_000_000;
         List<Debt.Span> spans = LongStream.range(0, Debt.MAX_SPANS)
                 .mapToObj(span ->
                         new Debt.Span(offset + (2 * span + 1) * far, offset + (2 * span + 2) * far, "unconfirmed"))
                 .toList();
+        List<Judged.Range> ranges =
+                Collections.nCopies(Judged.MAX_RANGES, new Judged.Range(epoch, offset, offset + far));
         Bookmark largest = new Bookmark(
-                progress, new Debt(offset, offset + 2 * far * spans.size(), spans), Times.NONE, batches, batches);
+                progress,
+                new Debt(offset, offset + 2 * far * spans.size(), new Debt.Pages(CLUSTER, offset, offset), spans),
+                Times.NONE,
+                batches,
+                batches,
+                new Judged(100_000_000_000L, ranges, ranges));
 
         assertThat(new Commits("links", Uuid.randomUuid().toString(), "group", CLUSTER)
                         .write(largest)
@@ -94,7 +101,11 @@ class CommitsTest {
     void theOffsetStaysBeforeLettersThatAreOwed() {
         Bookmark bookmark = Bookmark.at(0)
                 .movedTo(new Position(90, 1))
-                .owing(new Debt(7, 40, List.of(new Debt.Span(9, 11, "late"), new Debt.Span(39, 40, "denied"))));
+                .owing(new Debt(
+                        7,
+                        40,
+                        new Debt.Pages(CLUSTER, 5, 9),
+                        List.of(new Debt.Span(9, 11, "late"), new Debt.Span(39, 40, "denied"))));
 
         assertThat(commits.write(bookmark).offset()).isEqualTo(7);
         assertThat(commits.read(commits.write(bookmark))).contains(bookmark);

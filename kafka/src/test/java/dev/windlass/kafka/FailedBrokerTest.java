@@ -67,6 +67,28 @@ class FailedBrokerTest extends SourceFixture {
         assertThat(deadLetters(2)).containsOnly("invalid " + topic + "/0/2 not json", "late " + topic + "/0/5 " + late);
     }
 
+    @Test
+    void aSuccessorGivesNoCountedLinkALetterAfterManyRunsOfRejectedOnes() throws Exception {
+        int runs = 5 * Debt.MAX_SPANS;
+        cluster.closeBefore(5);
+        Running first = start(NEVER, NEVER);
+        await(() -> first.source().stats().partitions() == 2);
+        second.stop();
+        for (int run = 0; run < runs; run++) {
+            produce(0, run, run + 1, 5_000);
+            produce(0, -1, 0, 4_000);
+        }
+        await(() -> first.source().stats().records().getOrDefault("late", 0L) == runs);
+        first.stop();
+
+        start(NEVER, NEVER);
+        second.start();
+
+        await(() -> committedOffsets() == 2L * runs);
+        assertThat(deadLetters(runs))
+                .allMatch(letter -> letter.startsWith("late ") && letter.endsWith(link(-1, 4_000)));
+    }
+
     /** With too few replicas in sync, the high watermark stands still as it does behind a follower that has crashed. */
     @Test
     void recordsPastTheHighWatermarkAreNoticed() throws Exception {

@@ -362,6 +362,21 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
+    void aBatchOfIdsThatAreAllQuotesFitsTheSmallestNode() throws Exception {
+        String id = "\\\"".repeat(128);
+        String value = "{\"src\":\"%s\",\"dst\":\"%s\",\"kind\":\"card\"}".formatted(id, id);
+        kafka.put("max.partition.fetch.bytes", 16 << 20);
+        for (int link = 0; link < Batch.SAFE_LINKS; link++) {
+            var _ = producer.send(new ProducerRecord<>(topic, 0, null, value));
+        }
+        producer.flush();
+
+        readUpTo(Batch.SAFE_LINKS);
+
+        assertThat(cluster.accepted()).hasSize(Batch.SAFE_LINKS);
+    }
+
+    @Test
     void aLinkThatLooksLikeAHeaderIsALink() throws Exception {
         producer.send(new ProducerRecord<>(topic, 0, null, "{\"src\":\"src\",\"dst\":\"dst\",\"kind\":\"time\"}"))
                 .get();
@@ -396,6 +411,39 @@ class KafkaSourceTest extends SourceFixture {
 
         assertThatWindowsCloseUpTo(1, 4);
         assertThat(cluster.accepted()).isEqualTo(ids(4));
+    }
+
+    @Test
+    void windowsCloseThoughTheLinksOfTheGraceDoNotFit() throws Exception {
+        cluster.isOutOfMemory = true;
+        grace = Duration.ofSeconds(1);
+        int links = 3 * Batch.SAFE_LINKS;
+        for (int window = 0; window < 4; window++) {
+            produce(0, window * links, (window + 1) * links, 1_000 * window + 500);
+        }
+
+        start(Duration.ZERO, NEVER);
+
+        await(() -> committedOffsets() == 4L * links);
+        assertThat(cluster.accepted()).hasSize(4 * links).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aLookAheadClosesNoWindowThatAnUnsentLinkIsFor() throws Exception {
+        cluster.isOutOfMemory = true;
+        grace = Duration.ofSeconds(1);
+        int links = 3 * Batch.SAFE_LINKS;
+        produce(0, 0, links, 2_500);
+        produce(0, links, links + 1, 1_900);
+        produce(0, links + 1, 2 * links, 9_000);
+        start(Duration.ZERO, NEVER);
+
+        await(() -> cluster.firstOpenWindow() > 0);
+        assertThat(cluster.firstOpenWindow()).isOne();
+        cluster.isOutOfMemory = false;
+
+        await(() -> committedOffsets() == 2L * links);
+        assertThat(cluster.accepted()).hasSize(2 * links);
     }
 
     @Test
@@ -445,11 +493,9 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
-    void aCountedLinkGetsNoLateLetterOnceTheClusterHasForgottenItsKey() throws Exception {
+    void aLinkThatAnEarlierReleaseMayHaveHadCountedGetsNoLateLetter() throws Exception {
         produce(0, 0, 1, 0);
-        leaveUnfinished(1);
-        cluster.clockLeadMillis = Duration.ofHours(2).toMillis();
-        cluster.forgetKeys();
+        commit(0, "windlass 2 0 0 kafka-csv-1 1");
         cluster.closeBefore(5);
 
         start(NEVER, NEVER);

@@ -2,6 +2,7 @@ package dev.windlass.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -22,9 +24,10 @@ import tools.jackson.databind.json.JsonMapper;
 final class ModelCluster implements AutoCloseable {
     static final long WINDOW_MILLIS = 1_000;
 
+    private static final int MAX_BODY_BYTES = 4 << 20;
     private static final JsonMapper JSON = JsonMapper.shared();
 
-    private record Decided(String body, Object verdict) {}
+    private record Decided(String body, Object verdict, long turn, String memo) {}
 
     volatile BooleanSupplier losesReply = () -> false;
 
@@ -33,6 +36,9 @@ final class ModelCluster implements AutoCloseable {
 
     /** Only batches that the first open window waits for are taken. */
     volatile boolean isFullOfLaterWindows;
+
+    /** Not even those that it waits for are taken, unless they have a link for it. */
+    volatile boolean isOutOfMemory;
 
     volatile boolean isDown;
     volatile long clockLeadMillis;
@@ -81,8 +87,9 @@ final class ModelCluster implements AutoCloseable {
         firstOpenWindow = window;
     }
 
+    /** Does what an hour does. */
     synchronized void forgetKeys() {
-        decided.clear();
+        decided.values().removeIf(verdict -> verdict.turn() == 0);
     }
 
     private long time() {
@@ -102,24 +109,49 @@ final class ModelCluster implements AutoCloseable {
         }
         switch (exchange.getRequestURI().getPath()) {
             case "/v1/links" -> {
+                if (body.length() > MAX_BODY_BYTES) {
+                    reply(exchange, 413, Map.of());
+                    return;
+                }
                 if (body.matches("(?s)\"src\",\"dst\",\\d+,\"time\"\n.*")) {
                     reply(exchange, 400, Map.of("detail", "The header is in the wrong order"));
                     return;
                 }
-                if (isFullOfLaterWindows && firstWaitingTime(exchange, body) / WINDOW_MILLIS > firstOpenWindow()) {
+                if (isFullOfLaterWindows
+                        && !body.isEmpty()
+                        && firstWaitingTime(exchange, body) / WINDOW_MILLIS > firstOpenWindow()) {
+                    reply(exchange, 429, Map.of());
+                    return;
+                }
+                if (isOutOfMemory
+                        && body.lines()
+                                .allMatch(line ->
+                                        Long.parseLong(srcAndTime(line)[1]) / WINDOW_MILLIS > firstOpenWindow())) {
                     reply(exchange, 429, Map.of());
                     return;
                 }
                 String query = exchange.getRequestURI().getQuery();
                 long until = query == null ? Long.MAX_VALUE : Long.parseLong(query.replace("until=", ""));
-                Decided first = decided.computeIfAbsent(
-                        exchange.getRequestHeaders().getFirst("Idempotency-Key"),
-                        _ -> new Decided(body, decide(body, until)));
-                if (first.body().equals(body)) {
+                Headers headers = exchange.getRequestHeaders();
+                long turn = Long.parseLong(Objects.requireNonNullElse(headers.getFirst("Windlass-Turn"), "0"));
+                String memo = Objects.requireNonNullElse(headers.getFirst("Windlass-Memo"), "");
+                Decided first = decided.compute(
+                        headers.getFirst("Idempotency-Key"),
+                        (_, known) -> known != null && known.turn() >= turn
+                                ? known
+                                : new Decided(body, decide(body, until), turn, memo));
+                if (first.turn() > turn) {
+                    reply(exchange, 409, Map.of());
+                } else if (first.body().equals(body)) {
                     reply(exchange, losesReply.getAsBoolean() ? 503 : 200, first.verdict());
                 } else {
                     reply(exchange, answersReusedKeys ? 422 : 503, Map.of());
                 }
+            }
+            case String path
+            when path.startsWith("/v1/keys/") -> {
+                Decided known = decided.getOrDefault(path.substring("/v1/keys/".length()), new Decided("", "", 0, ""));
+                reply(exchange, 200, Map.of("number", known.turn(), "memo", known.memo()));
             }
             case "/v1/watermark" -> {
                 firstOpenWindow = Math.max(

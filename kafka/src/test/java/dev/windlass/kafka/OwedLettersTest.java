@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.windlass.kafka.DeadLetters.Letter;
 import dev.windlass.kafka.Debt.Span;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -14,7 +19,20 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class OwedLettersTest {
-    private final OwedLetters owed = new OwedLetters(Debt.NONE);
+    private final Map<String, Debt> pages = new HashMap<>();
+    private final OwedLetters.Shelf shelf = new OwedLetters.Shelf() {
+        @Override
+        public void put(String series, Debt page) {
+            pages.putIfAbsent(series + page.from(), page);
+        }
+
+        @Override
+        public Optional<Debt> get(String series, long from) {
+            return Optional.ofNullable(pages.get(series + from));
+        }
+    };
+
+    private OwedLetters owed = new OwedLetters(Debt.NONE, shelf);
     private final List<Debt> paid = new ArrayList<>();
 
     @Test
@@ -29,6 +47,43 @@ class OwedLettersTest {
                 .hasSize(50)
                 .allMatch(span -> span.reason().equals("late"));
         assertThat(owed.debt()).isEqualTo(Debt.NONE);
+    }
+
+    /** Each reader gets further than its last commit, so its successor finds pages that it would have cut otherwise. */
+    @Test
+    void successorsWriteExactlyTheLettersOfAnyNumberOfRuns() {
+        Random random = new Random(1);
+        long[] offsets =
+                LongStream.range(0, 40_000).filter(_ -> random.nextInt(3) == 0).toArray();
+        for (int next = 0; next < offsets.length; ) {
+            int end = Math.min(offsets.length, next + 1 + random.nextInt(150));
+            owed.add(late(Arrays.copyOfRange(offsets, next, end)), null);
+            next = end;
+            owed.shelve();
+            Debt committed = owed.debt();
+            if (next + 200 < offsets.length) {
+                owed.add(late(Arrays.copyOfRange(offsets, next, next + 1 + random.nextInt(200))), null);
+                owed.shelve();
+            }
+            owed = new OwedLetters(committed, shelf);
+            if (next > offsets.length / 2 && random.nextInt(10) == 0) {
+                pay();
+            }
+        }
+        while (!owed.debt().isEmpty()) {
+            pay();
+        }
+
+        assertThat(paid.stream().flatMap(debt -> debt.rejected().stream()))
+                .allMatch(span -> span.reason().equals("late"));
+        assertThat(paid.stream()
+                        .flatMapToLong(debt -> debt.rejected().stream()
+                                .flatMapToLong(span -> LongStream.range(
+                                        Math.max(span.from(), debt.from()), Math.min(span.until(), debt.until()))))
+                        .distinct()
+                        .sorted()
+                        .toArray())
+                .isEqualTo(offsets);
     }
 
     @Test

@@ -63,6 +63,7 @@ abstract class SourceFixture {
     String topic;
     String group;
     boolean live;
+    Duration grace = Duration.ZERO;
     OffsetSpec from = OffsetSpec.earliest();
 
     record Running(KafkaSource source, FutureTask<Void> task) {
@@ -110,8 +111,7 @@ abstract class SourceFixture {
     }
 
     SourceSettings settings(Duration idleAfter, Duration maxHold) {
-        return new SourceSettings(
-                kafka, topic, group, topic + "-rejected", from, Duration.ZERO, idleAfter, maxHold, live);
+        return new SourceSettings(kafka, topic, group, topic + "-rejected", from, grace, idleAfter, maxHold, live);
     }
 
     Running start(Duration idleAfter, Duration maxHold) {

@@ -177,6 +177,61 @@ class WatermarkTest {
         assertThat(after(20, lagging(0, 1_125))).isEqualTo(110);
     }
 
+    @Test
+    void aTrickleOfRecordsThatAreNoLinksLeavesItsPartitionIdle() {
+        assertThat(after(0, rubbish(10, 20), lagging(1, 55))).isZero();
+        assertThat(after(1, rubbish(20, 30), lagging(1, 55))).isZero();
+        assertThat(after(3, rubbish(25, 40), lagging(1, 55))).isZero();
+        assertThat(after(1, rubbish(40, 50), lagging(1, 55))).isZero();
+        assertThat(after(1, rubbish(45, 60), lagging(1, 95))).isZero();
+
+        assertThat(after(1, rubbish(55, 900), lagging(1, 95))).isEqualTo(5);
+        assertThat(after(1, rubbish(60, 900), lagging(1, 95))).isEqualTo(5);
+    }
+
+    @Test
+    void aTrickleOfLinksDoesNotLeaveItsPartitionIdle() {
+        for (int look = 1; look < 10; look++) {
+            assertThat(after(1, busy(10 * look, 5, 10 * look), lagging(1, 55))).isZero();
+        }
+    }
+
+    @Test
+    void onTheWallClockATrickleOfRecordsThatAreNoLinksHoldsNoWindow() {
+        cluster = WALL_CLOCK;
+
+        assertThat(after(5, rubbish(10, 20))).isEqualTo(98);
+        assertThat(after(1, rubbish(15, 30))).isEqualTo(98);
+        assertThat(after(1, rubbish(25, 40))).isEqualTo(100);
+    }
+
+    @Test
+    void aSourceThatStartsWaitsForTheProducersThatAnotherIsWaitingFor() {
+        cluster = WALL_CLOCK;
+        Sighting recovering = sighting(0, 7, Times.NONE.recoveringUntil(1_020_000), 7, false);
+
+        assertThat(after(0, recovering)).isEqualTo(98);
+        assertThat(after(19, recovering)).isEqualTo(98);
+        assertThat(watermark.standingOf(0).recoveredAt()).isEqualTo(1_020_000);
+        assertThat(after(1, recovering)).isEqualTo(101);
+    }
+
+    @Test
+    void aSourceThatStartsUnderANewLeaderWaitsForItsProducers() {
+        cluster = WALL_CLOCK;
+        Position end = new Position(7, 1);
+        Sighting reopened = new Sighting(0, end, Times.NONE, end, false, false);
+
+        assertThat(after(0, new Sighting(0, new Position(7, 0), Times.NONE, end, false, false)))
+                .isEqualTo(98);
+        assertThat(after(29, reopened)).isEqualTo(98);
+        assertThat(after(1, reopened)).isEqualTo(102);
+    }
+
+    private static Sighting rubbish(long offset, long end) {
+        return sighting(0, offset, Times.NONE, end, false);
+    }
+
     private static long[] run(long time, int links) {
         return LongStream.generate(() -> time).limit(links).toArray();
     }
@@ -212,7 +267,7 @@ class WatermarkTest {
     }
 
     private static Sighting busy(long offset, long tipSeconds, long end) {
-        return sighting(0, offset, Times.NONE.after(run(1_000 * tipSeconds, 2)), end, false);
+        return sighting(0, offset, Times.NONE.after(run(1_000 * tipSeconds, 2)).counting(offset), end, false);
     }
 
     private static Sighting sighting(int partition, long offset, Times times, long end, boolean sending) {

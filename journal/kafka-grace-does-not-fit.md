@@ -1,0 +1,17 @@
+# Source and cluster waited for each other when the links of one grace did not fit
+
+**Found by** the tester of the fixes to Kafka (a model). The case of hundreds of partitions was read from the code.
+
+**How it showed.** A node of 400 MB got 125,000 links a second from the end of a window on. It had room for about 560,000, and the window never closed.
+
+**Cause.** A partition's time moved only with delivered links. So a window needed the next grace of links accepted, and 16,000 more for each partition, and room for those came only with its close.
+
+**Fix.** When a partition's batches get no verdict for a second, a scout reads its unsent records with a consumer of its own. The usual rules give the time that they have reached, and the partition takes that, but never so much that the window of any of them could close. On a topic of many partitions, batches are smaller, since a window needs one of each. They also end at 3.5 MB: 8,000 links with ids made of quotes got a 413 from a small node, at every start.
+
+**What was rejected.** Holding the grace in the source's heap only moves the limit. Splitting batches by window needs a verdict for each part, and a commit has no room for those.
+
+**Tests.** `KafkaSourceTest.windowsCloseThoughTheLinksOfTheGrace…`, `aLookAheadCloses…` and `aBatchOfIdsThatAreAllQuotes…`.
+
+**Cost.** While the cluster refuses or is slow, a source reads and parses up to a grace of each partition again every second, four partitions at a time. With over 16 partitions it makes more requests.
+
+**What is left.** The records before a window's last link must still fit. So a link that lies a long way out of order, behind more later links than there is memory for, waits for more memory.

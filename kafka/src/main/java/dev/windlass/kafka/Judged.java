@@ -1,0 +1,118 @@
+package dev.windlass.kafka;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which of a partition's records have had a verdict, wherever the group's offset is. It keeps a record that is read again from
+ * counting twice.
+ *
+ * @param turn that of the latest batch
+ * @param read the records that have had a verdict, in order
+ * @param rejected those of them that get another if they are read again, in order. The others keep theirs.
+ */
+record Judged(long turn, List<Range> read, List<Range> rejected) {
+    static final Judged NONE = new Judged(0, List.of(), List.of());
+
+    /** For each of the lists. Together they take up to 850 bytes of a commit's metadata. */
+    static final int MAX_RANGES = 16;
+
+    private static final Comparator<Range> ORDER =
+            Comparator.comparingInt(Range::epoch).thenComparingLong(Range::from);
+
+    /** Offsets of one leader epoch, which name the same records in any log. */
+    record Range(int epoch, long from, long until) {
+        /** Returns the one record before a place. */
+        static Range before(Position place) {
+            return new Range(place.epoch(), place.offset() - 1, place.offset());
+        }
+
+        long length() {
+            return until - from;
+        }
+
+        private boolean overlaps(Range other) {
+            return epoch == other.epoch && from < other.until && other.from < until;
+        }
+
+        private boolean endsBy(Range other) {
+            return epoch < other.epoch || (epoch == other.epoch && until <= other.until);
+        }
+
+        private Stream<Range> without(Range other) {
+            return overlaps(other)
+                    ? Stream.of(new Range(epoch, from, other.from), new Range(epoch, other.until, until))
+                            .filter(part -> part.length() > 0)
+                    : Stream.of(this);
+        }
+    }
+
+    /** Tells whether the record before a place must not be sent again. */
+    boolean keepsVerdict(Position place) {
+        Range record = Range.before(place);
+        return hasAny(read, record) && !hasAny(rejected, record);
+    }
+
+    Judged inTurn(long latest) {
+        return new Judged(latest, read, rejected);
+    }
+
+    /** Notes that the offsets up to a place hold no record. */
+    Judged passing(long from, Position end) {
+        return after(from, end, List.of());
+    }
+
+    /** Notes a batch's verdict. Only what lies behind it makes room, since the batches ahead must keep their bodies. */
+    Judged after(long from, Position end, List<Range> rejectedRecords) {
+        Range batch = new Range(end.epoch(), from, end.offset());
+        if (batch.length() <= 0) {
+            return this;
+        }
+        List<Range> nowRead = joined(Stream.concat(read.stream(), Stream.of(batch)));
+        List<Range> nowRejected = joined(
+                Stream.concat(rejected.stream().flatMap(range -> range.without(batch)), rejectedRecords.stream()));
+        return new Judged(
+                turn,
+                trimmed(nowRead, batch, ORDER),
+                trimmed(
+                        nowRejected,
+                        batch,
+                        Comparator.comparingLong(Range::length).thenComparing(ORDER)));
+    }
+
+    private static boolean hasAny(List<Range> ranges, Range wanted) {
+        for (Range range : ranges) {
+            if (range.overlaps(wanted)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static List<Range> joined(Stream<Range> ranges) {
+        List<Range> joined = new ArrayList<>();
+        for (Range next : ranges.sorted(ORDER).toList()) {
+            if (!joined.isEmpty()
+                    && joined.getLast().epoch() == next.epoch()
+                    && joined.getLast().until() >= next.from()) {
+                Range last = joined.removeLast();
+                joined.add(new Range(last.epoch(), last.from(), Math.max(last.until(), next.until())));
+            } else {
+                joined.add(next);
+            }
+        }
+        return joined;
+    }
+
+    private static List<Range> trimmed(List<Range> ranges, Range batch, Comparator<Range> firstToGo) {
+        Stream<Range> keptBehind = ranges.stream()
+                .filter(range -> range.endsBy(batch))
+                .sorted(firstToGo)
+                .skip(Math.max(0, ranges.size() - MAX_RANGES));
+        return Stream.concat(keptBehind, ranges.stream().filter(range -> !range.endsBy(batch)))
+                .sorted(ORDER)
+                .toList();
+    }
+}

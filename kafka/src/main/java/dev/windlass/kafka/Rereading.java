@@ -1,0 +1,67 @@
+package dev.windlass.kafka;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Reads records of one partition that the group has been past, through a consumer of its own. */
+final class Rereading implements AutoCloseable {
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    interface Reader {
+        void read(List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException;
+    }
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final TopicPartition partition;
+
+    Rereading(SourceSettings settings, TopicPartition partition) {
+        this.partition = partition;
+        consumer = LogProbe.loneConsumer(settings, "-again-" + partition.partition(), IsolationLevel.READ_COMMITTED);
+        consumer.assign(List.of(partition));
+    }
+
+    long logStart() {
+        return Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), Topics.ANSWER_PATIENCE)
+                .get(partition));
+    }
+
+    long logEnd() {
+        return Objects.requireNonNull(
+                consumer.endOffsets(List.of(partition), Topics.ANSWER_PATIENCE).get(partition));
+    }
+
+    /** Hands over the records between two offsets, some at a time. */
+    void read(long from, long until, Reader reader) throws InterruptedException {
+        consumer.seek(partition, from);
+        long fetchedAtNanos = System.nanoTime();
+        try {
+            while (consumer.position(partition) < until) {
+                ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+                reader.read(records.records(partition).stream()
+                        .filter(record -> record.offset() < until)
+                        .toList());
+                if (!records.nextOffsets().isEmpty()) {
+                    fetchedAtNanos = System.nanoTime();
+                } else if (System.nanoTime() - fetchedAtNanos > Topics.ANSWER_PATIENCE.toNanos()) {
+                    throw new TimeoutException("Cannot read earlier records of " + partition + " again");
+                }
+            }
+        } catch (InvalidOffsetException e) {
+            throw new LeaderNotAvailableException("The log of " + partition + " is changing", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        consumer.close();
+    }
+}

@@ -1,0 +1,166 @@
+package dev.windlass.kafka;
+
+import dev.windlass.client.Status;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks ahead in partitions whose batches get no verdict. A window waits until later links show that it is complete, and a full
+ * cluster takes those only once the window has closed. But to read them shows as much as to deliver them.
+ */
+final class Scouts implements AutoCloseable {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    /** Each has a consumer of its own. */
+    private static final int MAX_TRIPS = 4;
+
+    private static final int OFFSETS_PER_STEP = 20_000;
+
+    /** @param end where the partition ended at {@code atMillis}, if the look has come that far */
+    private record Finding(Preview preview, @Nullable Position end, long atMillis) {}
+
+    private static final class Watch {
+        long offset = -1;
+        long dueNanos;
+
+        @Nullable
+        Future<Finding> trip;
+
+        @Nullable
+        Position end;
+
+        long endSinceMillis;
+        long tip = Times.UNKNOWN;
+    }
+
+    private final SourceSettings settings;
+    private final LinkParser parser;
+    private final LogProbe probe;
+    private final Closer closer;
+    private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<Feed, Watch> watches = new HashMap<>();
+
+    Scouts(SourceSettings settings, LinkParser parser, LogProbe probe, Closer closer) {
+        this.settings = settings;
+        this.parser = parser;
+        this.probe = probe;
+        this.closer = closer;
+    }
+
+    /** Gives the feeds what has been found, and starts to look in those that keep a window waiting. */
+    void tend(Collection<Feed> feeds) {
+        watches.keySet().retainAll(Set.copyOf(feeds));
+        long now = System.nanoTime();
+        for (Feed feed : feeds) {
+            Watch watch = watches.computeIfAbsent(feed, _ -> new Watch());
+            Future<Finding> trip = watch.trip;
+            boolean hasReturned = trip != null && trip.isDone();
+            if (hasReturned || feed.parcels().isEmpty() || feed.bookmark().offset() != watch.offset) {
+                watch.offset = feed.bookmark().offset();
+                watch.dueNanos = now + INTERVAL.toNanos();
+            }
+            if (trip != null && hasReturned) {
+                watch.trip = null;
+                take(trip, feed, watch);
+            }
+        }
+        long underWay =
+                watches.values().stream().filter(watch -> watch.trip != null).count();
+        watches.entrySet().stream()
+                .filter(entry -> entry.getValue().trip == null && now - entry.getValue().dueNanos >= 0)
+                .filter(entry -> closer.isAwaited(entry.getKey()))
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().dueNanos - now))
+                .limit(MAX_TRIPS - underWay)
+                .forEach(entry -> entry.getValue().trip = start(entry.getKey()));
+    }
+
+    private @Nullable Future<Finding> start(Feed feed) {
+        Standing standing = closer.standingOf(feed.partition());
+        Position end = standing.end();
+        int leaderEpoch = feed.bookmark().progress().leaderEpoch();
+        if (end == null || end.epoch() != leaderEpoch) {
+            return null;
+        }
+        Status cluster = closer.cluster();
+        long openFrom = cluster.startOf(Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L));
+        Preview preview = new Preview(
+                parser, openFrom, standing.seenAt(), settings.grace().toMillis());
+        TopicPartition partition = new TopicPartition(settings.topic(), feed.partition());
+        long from = feed.bookmark().offset();
+        long atMillis = standing.seenAt();
+        return background.submit(
+                () -> new Finding(preview, look(partition, from, end, preview) ? end : null, atMillis));
+    }
+
+    /** Tells whether it has come to the end. An open transaction stops it before. */
+    private boolean look(TopicPartition partition, long from, Position end, Preview preview)
+            throws InterruptedException {
+        try (Rereading log = new Rereading(settings, partition)) {
+            long until = Math.min(end.offset(), log.logEnd());
+            long next = from;
+            while (next < until && !preview.isComplete()) {
+                long stepEnd = Math.min(until, next + OFFSETS_PER_STEP);
+                log.read(next, stepEnd, records -> {
+                    if (records.stream()
+                            .anyMatch(record -> Position.after(record).epoch() > end.epoch())) {
+                        throw new LeaderNotAvailableException("The log of " + partition + " is changing");
+                    }
+                    preview.add(records);
+                });
+                next = stepEnd;
+            }
+            return next == end.offset();
+        }
+    }
+
+    /** The rules are those of {@link Standing} for delivered links. */
+    private void take(Future<Finding> trip, Feed feed, Watch watch) {
+        if (trip.state() != Future.State.SUCCESS) {
+            if (trip.exceptionNow() instanceof RetriableException) {
+                return;
+            }
+            throw Parcel.failureOf(trip);
+        }
+        Finding found = trip.resultNow();
+        Times times = found.preview().times();
+        long reached = times.firm();
+        Position end = found.end();
+        if (end != null) {
+            reached = Math.max(reached, Math.min(watch.tip, times.tip()));
+            watch.tip = times.tip();
+            if (!end.equals(watch.end)) {
+                watch.end = end;
+                watch.endSinceMillis = found.atMillis();
+            } else if (found.atMillis() - watch.endSinceMillis
+                            >= settings.idleAfter().toMillis()
+                    && hidesNothing(feed, end)) {
+                reached = found.atMillis() - settings.idleBeyondGrace().toMillis();
+            }
+        }
+        feed.noteReached(found.preview().limit(Math.min(reached, found.atMillis())));
+    }
+
+    private boolean hidesNothing(Feed feed, Position end) {
+        return probe.withHiddenRecords(List.of(new Sighting(feed.partition(), end, Times.NONE, end, false, false)))
+                .getFirst()
+                .isCaughtUp();
+    }
+
+    @Override
+    public void close() {
+        background.shutdownNow();
+    }
+}

@@ -1,0 +1,110 @@
+package dev.windlass.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.client.Batch;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Each link counts once, whatever becomes of the group's offsets and however long the sources are down. */
+class ForgetfulGroupTest extends SourceFixture {
+    @Test
+    void linksCountOnceAfterTheOffsetsAreReset() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+
+        commit(0, "");
+        readUpTo(10);
+        produce(0, 10, 20, 0);
+        commit(5, "");
+        readUpTo(20);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(20));
+    }
+
+    @Test
+    void unfinishedBatchesCountOnceAfterTheOffsetsAreLost() throws Exception {
+        int links = 2 * Batch.SAFE_LINKS;
+        produce(0, 0, links, 0);
+        cluster.losesReply = () -> true;
+        Running first = start(NEVER, NEVER);
+        await(() -> !cluster.accepted().isEmpty());
+        first.stop();
+        cluster.losesReply = () -> false;
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+        produce(0, links, links + 5, 0);
+
+        readUpTo(links + 5);
+
+        assertThat(cluster.accepted().stream().sorted().toList())
+                .isEqualTo(ids(links + 5).stream().sorted().toList());
+    }
+
+    @Test
+    void linksCountOnceAfterKafkaHasGoneBackToAnEarlierCommit() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        OffsetAndMetadata earlier = admin.listConsumerGroupOffsets(group)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition(topic, 0));
+        produce(0, 10, 20, 0);
+        readUpTo(20);
+
+        commit(earlier.offset(), earlier.metadata());
+        produce(0, 20, 30, 0);
+        readUpTo(30);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(30));
+    }
+
+    @Test
+    void aResetBringsInTheRecordsThatWereSkippedOrRejected() throws Exception {
+        produce(0, 0, 2, 0);
+        from = OffsetSpec.latest();
+        readUpTo(2);
+        produce(0, 2, 4, 0);
+        produce(0, 4, 5, System.currentTimeMillis() + Duration.ofDays(1).toMillis());
+        readUpTo(5);
+        assertThat(cluster.accepted()).containsExactly("2", "3");
+
+        cluster.clockLeadMillis = Duration.ofDays(2).toMillis();
+        commit(0, "");
+        readUpTo(5);
+
+        assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(5));
+    }
+
+    @Test
+    void anUnfinishedBatchCountsOnceAfterAllSourcesWereDownForHours() throws Exception {
+        produce(0, 0, 1, 0);
+        leaveUnfinished(1);
+        cluster.clockLeadMillis = Duration.ofHours(2).toMillis();
+        cluster.forgetKeys();
+
+        readUpTo(1);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(1));
+    }
+
+    @Test
+    void aCountedLinkGetsNoLetterOnceItsWindowHasClosed() throws Exception {
+        produce(0, 0, 1, 0);
+        leaveUnfinished(1);
+        cluster.clockLeadMillis = Duration.ofHours(2).toMillis();
+        cluster.forgetKeys();
+        cluster.closeBefore(5);
+
+        readUpTo(1);
+        commit(0, "");
+        producer.send(new ProducerRecord<>(topic, 0, null, "not json")).get();
+        readUpTo(2);
+
+        assertThat(deadLetters(1)).containsExactly("invalid " + topic + "/0/1 not json");
+    }
+}
