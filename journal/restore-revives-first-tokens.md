@@ -12,6 +12,8 @@ would shut out its own caller and perhaps the last administrator.
 I first meant to raise the backup's format. Revoking the first tokens is usual, so that would have broken every scheduled backup that still uses the command of 0.3.0. The field is left out
 when it is empty, and an older command passes over it.
 
+The first version reached the tokens through a part that only `components` has, so every other job's backup got a 501. `OpenApiIT` showed that.
+
 **Test.** `RestoredTokensIT`, which was an expected failure before, and `RevocationsTest`.
 
 **Cost.** Nothing can tell a new cluster of a revocation that came after the backup, or before the restore has begun. The manual says to give it new credentials.

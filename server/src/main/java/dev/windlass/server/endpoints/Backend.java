@@ -20,6 +20,7 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.lists.Attempts;
 import dev.windlass.server.metrics.Metrics;
+import dev.windlass.server.security.Revocations;
 import dev.windlass.server.text.Numbers;
 import dev.windlass.server.text.Times;
 import java.time.Duration;
@@ -132,6 +133,11 @@ public final class Backend {
     Services services() {
         requireComponents();
         return onceStarted(services);
+    }
+
+    /** Unlike the other services, these are there for every job. */
+    Revocations revocations() {
+        return onceStarted(services).revocations();
     }
 
     private static <T> T onceStarted(@Nullable T part) {

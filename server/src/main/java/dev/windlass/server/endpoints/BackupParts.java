@@ -63,7 +63,7 @@ record BackupParts(Backend backend) {
                         .sorted()
                         .toList(),
                 columns,
-                backend.services().revocations().save());
+                backend.revocations().save());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 
@@ -96,9 +96,9 @@ record BackupParts(Backend backend) {
             watchlists.check();
             return new DenyList.Entries(description.denyList(), description.denyPrefixes()).checked();
         });
-        backend.services().revocations().requireSpared(call.user(), description.revokedTokens());
+        backend.revocations().requireSpared(call.user(), description.revokedTokens());
         backend.backups().beginRestore(backupId(call), description.head());
-        backend.services().revocations().restore(description.revokedTokens());
+        backend.revocations().restore(description.revokedTokens());
         if (!description.watchlists().isEmpty()) {
             backend.services().watchlists().restore(watchlists, () -> restoredWindow(call));
         }

@@ -7,7 +7,7 @@ import dev.windlass.server.lists.DenyList;
 import dev.windlass.server.lists.Watchlists;
 import dev.windlass.server.security.Revocations;
 
-/** What the calls on links need besides the engine. */
+/** What the calls on links and backups need besides the engine. */
 public record Services(
         DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, Revocations revocations, Scratch scratch) {
     public static Services on(Platform platform) {
