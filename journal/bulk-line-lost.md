@@ -8,7 +8,7 @@
 
 **Fix.** A try in a read's first 3 s gives way after 3 s if another node holds the partition. Later tries sit a slow line out, so a large answer still arrives. Reads and calls to an owner end with a 503 after 60 s. A loop's frames keep no limit, since they have nowhere else to go.
 
-**Not done.** Such a link still does not count as broken, so a loop that needs it waits until it is mended, as in 0.3.0. For that the network would have to tell the engine that one lane cannot connect.
+**Not done then**, but [since](slow-or-lost-line.md). Such a link still does not count as broken, so a loop that needs it waits until it is mended, as in 0.3.0. For that the network would have to tell the engine that one lane cannot connect.
 
 **Test.** `LostBulkLineTest`. Its first form allowed a lookup 4 s, but a lookup asks once for each level of its trees.
 

@@ -26,4 +26,12 @@ public interface PartitionView {
     default int[] changedSlots(TableSpec spec) {
         return changedSlots(spec, 0, changedCount(spec));
     }
+
+    /**
+     * Tells a query that goes through a table in order to answer with what it has, and to go on from this slot in another call. Old values
+     * can be slow to find, and the partition's next pass waits for the query. It is false until something has been read.
+     */
+    default boolean shouldEndPageBefore(int slot) {
+        return false;
+    }
 }

@@ -5,8 +5,18 @@ package dev.windlass.api;
  * comes near that, and refuses input before it is reached.
  *
  * @param part the name of the table or the archive
+ * @param rowsInAll the limit for all partitions together, of which each gets an even share
  */
-public record RowLimit(String part, int rows) implements Declaration {
+public record RowLimit(String part, int rows, long rowsInAll) implements Declaration {
+    public RowLimit(String part, int rows) {
+        this(part, rows, Long.MAX_VALUE);
+    }
+
+    /** Returns the limit for one of so many partitions. */
+    public int rowsInOneOf(int partitions) {
+        return (int) Math.min(rows, rowsInAll / partitions);
+    }
+
     @Override
     public String name() {
         return "limit of " + part;

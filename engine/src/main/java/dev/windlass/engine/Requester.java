@@ -6,6 +6,8 @@ package dev.windlass.engine;
  *
  * <p>So each change has three steps: read the version that it builds on, call {@link #requireCurrentWaiting}, and write only if that
  * version still holds. However long a node stops between the steps, either the check fails or the write does.
+ *
+ * <p>A read asks too, before each round of questions, so that it stops when its client has gone.
  */
 public interface Requester {
     ScopedValue<Requester> CURRENT = ScopedValue.newInstance();

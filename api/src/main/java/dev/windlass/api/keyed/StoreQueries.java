@@ -18,6 +18,9 @@ final class StoreQueries {
 
     private static final int PAGE_BYTES = 1 << 20;
 
+    /** Keys that have no value in the window add no bytes. */
+    private static final int PAGE_SLOTS = 1 << 17;
+
     private StoreQueries() {}
 
     /** Answers a key with its pair, or with nothing. */
@@ -36,7 +39,8 @@ final class StoreQueries {
         public Rows answer(Rows request, PartitionView state) {
             Page<K, V> page = new Page<>(store, request, state);
             int slot = Keys.addressIndex(request.get(0, 0));
-            while (slot < page.table.size() && page.pairs.encodedBytes() < PAGE_BYTES) {
+            int end = slot + Math.min(page.table.size() - slot, PAGE_SLOTS);
+            while (slot < end && page.pairs.encodedBytes() < PAGE_BYTES && !state.shouldEndPageBefore(slot)) {
                 page.add(slot++);
             }
             page.pairs.add(slot < page.table.size() ? slot : END);

@@ -40,7 +40,9 @@ final class FrameReader extends ByteToMessageDecoder {
     private final Network.Receiver receiver;
     private final RareLog log;
     private final MemoryAccount memory;
-    private @Nullable Greeting greeting;
+    private volatile @Nullable Greeting greeting;
+    private volatile long readAtNanos = System.nanoTime();
+    private volatile boolean isHoldingBack;
     private @Nullable Arriving arriving;
     private boolean refused;
     private @Nullable Reservation reservation;
@@ -51,6 +53,17 @@ final class FrameReader extends ByteToMessageDecoder {
         this.config = config;
         this.receiver = receiver;
         this.log = log;
+    }
+
+    /** Tells whether the connection is from a node. Any thread may call this. */
+    boolean isFrom(int sender) {
+        Greeting known = greeting;
+        return known != null && known.sender() == sender;
+    }
+
+    /** Returns for how long no byte has come that this node was ready to take. Any thread may call this. */
+    long quietMillis() {
+        return isHoldingBack ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readAtNanos);
     }
 
     @Override
@@ -77,6 +90,12 @@ final class FrameReader extends ByteToMessageDecoder {
             context.close();
         }
         in.skipBytes(in.readableBytes());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+        readAtNanos = System.nanoTime();
+        super.channelRead(context, bytes);
     }
 
     /** The superclass would read on, because no message is passed down the pipeline. */
@@ -145,11 +164,14 @@ final class FrameReader extends ByteToMessageDecoder {
             closeIfStalled(context, large);
             return;
         }
+        isHoldingBack = true;
         context.channel().config().setAutoRead(false);
         granted.thenRunAsync(() -> resume(context, large), context.executor());
     }
 
     private void resume(ChannelHandlerContext context, Arriving large) {
+        readAtNanos = System.nanoTime();
+        isHoldingBack = false;
         context.channel().config().setAutoRead(true);
         closeIfStalled(context, large);
         // The rest of the frame may have been read already.

@@ -13,7 +13,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     private final RareLog log = new RareLog(LoggerFactory.getLogger(NettyNetwork.class));
     private final Sockets sockets = new Sockets();
+    private final Set<FrameReader> readers = ConcurrentHashMap.newKeySet();
     private final NodeConfig config;
     private final MemoryAccount memory;
     private final Links control;
@@ -62,6 +65,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     public void listen(Receiver newReceiver) {
         receiver = newReceiver;
+    }
+
+    /** A connection does not say which lane it is, but the two that were used last are the present ones. */
+    @Override
+    public long quietMillis(int sender) {
+        return readers.stream()
+                .filter(reader -> reader.isFrom(sender))
+                .mapToLong(FrameReader::quietMillis)
+                .sorted()
+                .skip(1)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     @Override
@@ -105,7 +120,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
                         sockets.own(channel);
                         config.tls()
                                 .ifPresent(tls -> channel.pipeline().addLast(new SslHandler(tls.acceptingEngine())));
-                        channel.pipeline().addLast(new FrameReader(config, memory, current, log));
+                        FrameReader reader = new FrameReader(config, memory, current, log);
+                        readers.add(reader);
+                        var _ = channel.closeFuture().addListener(_ -> readers.remove(reader));
+                        channel.pipeline().addLast(reader);
                     }
                 })
                 .bind(config.listenAddress(Port.ENGINE));

@@ -74,6 +74,25 @@ class NettyNetworkTest {
     }
 
     @Test
+    void aPeerIsQuietForAsLongAsOneOfItsLanesIs() throws Exception {
+        Network receiver = start(0);
+        Network sender = start(1);
+        sender.send(0, CONTROL, FRAME);
+        arrivals.take();
+        assertThat(receiver.quietMillis(1)).isEqualTo(Long.MAX_VALUE);
+
+        long startNanos = System.nanoTime();
+        sender.send(0, BULK, FRAME);
+        arrivals.take();
+        Thread.sleep(300);
+        sender.send(0, CONTROL, FRAME);
+        arrivals.take();
+
+        assertThat(receiver.quietMillis(1))
+                .isBetween(300L, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+
+    @Test
     void manyThreadsSendOnOneLink() throws Exception {
         start(0);
         Network sender = start(1);

@@ -25,6 +25,14 @@ public interface Network {
      */
     void watchCrashes(IntConsumer watcher);
 
+    /**
+     * Returns for how long the quieter of a node's two lanes has brought no byte here. Time in which this node holds a frame back does
+     * not count. A network that cannot tell returns 0.
+     */
+    default long quietMillis(int sender) {
+        return 0;
+    }
+
     /** Tries to connect to the port on which a node serves clients, and sends nothing. The answer comes within seconds. */
     CompletableFuture<PortState> tryClientPort(int node);
 

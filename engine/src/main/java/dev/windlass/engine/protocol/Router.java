@@ -20,9 +20,6 @@ public final class Router {
     /** How long one try waits before it is taken to be lost. */
     public static final long RESEND_MILLIS = 3_000;
 
-    /** A slow line cannot be told from a bulk connection that is lost for good, and a client's call must end. */
-    public static final long LONGEST_TRANSFER_MILLIS = 60_000;
-
     private static final long PAUSE_MILLIS = 50;
 
     private final Fibers fibers;
@@ -52,9 +49,7 @@ public final class Router {
         Optional<R> answer = withPlan(plan -> {
             int owner = plan.owners()[partition];
             long since = plan.ownedSince()[partition];
-            long deadline = fibers.now() + LONGEST_TRANSFER_MILLIS;
-            BooleanSupplier wanted =
-                    () -> view.plan().ownedSince()[partition] == since && !isCutFrom(owner) && fibers.now() < deadline;
+            BooleanSupplier wanted = () -> view.plan().ownedSince()[partition] == since && !isCutFrom(owner);
             return isCutFrom(owner)
                     ? Optional.empty()
                     : Optional.of(rpc.transfer(owner, request, RESEND_MILLIS, wanted, _ -> {}));

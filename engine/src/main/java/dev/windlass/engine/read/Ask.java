@@ -32,6 +32,12 @@ public record Ask(long epoch, long window, String query, List<PartitionRows> req
         return new Ask(epoch, window, query, share, bulk, rank);
     }
 
+    /** An export that is refused has to begin again, and would meet the same load. */
+    @Override
+    public boolean outlastsTimeOut() {
+        return bulk;
+    }
+
     /** Another node may have the same partitions. */
     @Override
     public long doubtAfterMillis() {

@@ -4,6 +4,7 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Scheduler;
+import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.state.CarriedState;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -32,12 +33,15 @@ public final class QueryQueue {
         return answer(query, request, window, () -> true);
     }
 
-    /** Like {@link #answer(Query, Rows, long)}, but fails once the answer is no longer wanted: when it is due, or in a long read of old values. */
+    /** Like {@link #answer(Query, Rows, long)}, but fails once the answer is no longer wanted: when it is due, or in a long read of old values. Such a read also gives way to a pass after 3 s. */
     public CompletableFuture<Rows> answer(Query query, Rows request, long window, BooleanSupplier stillWanted) {
         CompletableFuture<Query> itsTurn = new CompletableFuture<>();
         CompletableFuture<Rows> answer = itsTurn.thenApply(due -> {
+            long begunAt = scheduler.monotonicMillis();
             Runnable requireWanted = () -> {
-                if (!stillWanted.getAsBoolean()) {
+                boolean holdsUpLoop =
+                        state.isAwaited() && scheduler.monotonicMillis() - begunAt >= Router.RESEND_MILLIS;
+                if (holdsUpLoop || !stillWanted.getAsBoolean()) {
                     throw EngineException.unavailable("Query '" + due.name() + "' has taken too long in its partition");
                 }
             };

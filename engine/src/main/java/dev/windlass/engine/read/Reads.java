@@ -7,6 +7,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Kept;
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.protocol.ClusterView;
@@ -170,6 +171,7 @@ public final class Reads {
 
             @Override
             protected List<Rows> answer(Query query, List<PartitionRows> requests) {
+                Requester.requireCurrentWaiting();
                 Ask ask = new Ask(
                         epoch,
                         window,
@@ -193,6 +195,7 @@ public final class Reads {
         boolean bulk = CallMemory.current().filter(CallMemory::isExport).isPresent();
         long missing = node.fibers().enter(() -> knownRecords(window));
         while (reader.hasNext()) {
+            Requester.requireCurrentWaiting();
             List<Rows> batches = node.fibers().enter(bulk ? () -> pace.fetch(round) : round);
             missing -= batches.stream().mapToLong(Rows::size).sum();
             if (missing > 0 && !reader.hasNext()) {

@@ -107,12 +107,11 @@ final class Scatter {
                 || isOnlyHolder(holder, share);
     }
 
-    /** The line to a node that answers pings may be slow or lost. An early try gives way to another holder, and a later one sits it out. */
+    /** The line to a node that answers pings may be slow or lost. An early try gives way to another holder, and a later one, or an export's, sits it out. */
     private boolean hasTakenTooLong(int holder, List<PartitionRows> share, long askedAt) {
         long now = node.fibers().now();
         boolean isEarlyTry = askedAt - startedAt < Router.RESEND_MILLIS;
-        return now - startedAt >= Router.LONGEST_TRANSFER_MILLIS
-                || (isEarlyTry && now - askedAt >= Router.RESEND_MILLIS && !isOnlyHolder(holder, share));
+        return isEarlyTry && !whole.bulk() && now - askedAt >= Router.RESEND_MILLIS && !isOnlyHolder(holder, share);
     }
 
     private boolean isOnlyHolder(int holder, List<PartitionRows> share) {

@@ -75,7 +75,7 @@ public final class CarriedState implements AutoCloseable {
     public CarriedState(JobPlan job, int partition, int partitions, PagePool pages, Folder folder) {
         this.partition = partition;
         this.partitions = partitions;
-        job.declared(RowLimit.class).forEach(limit -> rowLimits.put(limit.part(), limit.rows()));
+        job.declared(RowLimit.class).forEach(limit -> rowLimits.put(limit.part(), limit.rowsInOneOf(partitions)));
         // A change that is refused a page is left half made, and nothing else would tell.
         this.pool = pages.newAccount(damage::complete);
         try {
@@ -364,6 +364,11 @@ public final class CarriedState implements AutoCloseable {
                         () -> query.handler().answer(request, view)));
     }
 
+    /** Tells whether some thread waits for the queries to end. */
+    public boolean isAwaited() {
+        return shape.hasQueuedThreads();
+    }
+
     /** Like {@link #answer}, but gives up if that would mean waiting for a lock or for the disk. The query must read only tables. */
     public Optional<Rows> answerAtOnce(Query query, Rows request, long window) {
         if (!shape.readLock().tryLock()) {
@@ -478,12 +483,25 @@ public final class CarriedState implements AutoCloseable {
     }
 
     private final class View implements PartitionView {
+        /** That is some 30,000 old values, which may each be on the disk. */
+        private static final int LONG_READS_IN_A_PAGE = 1_000;
+
         private final long window;
         private final Runnable onLongRead;
+        private int longReads;
 
         View(long window, Runnable onLongRead) {
-            this.onLongRead = onLongRead;
+            this.onLongRead = () -> {
+                longReads++;
+                onLongRead.run();
+            };
             this.window = window;
+        }
+
+        @Override
+        public boolean shouldEndPageBefore(int slot) {
+            // The rows of a block share one walk through their old values.
+            return longReads >= LONG_READS_IN_A_PAGE && slot % UndoLog.BLOCK_ROWS == 0;
         }
 
         @Override

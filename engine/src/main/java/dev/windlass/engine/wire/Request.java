@@ -7,6 +7,11 @@ package dev.windlass.engine.wire;
  */
 @SuppressWarnings("UnusedTypeParameter") // It types Rpc's methods, and names the answer's codec.
 public interface Request<R extends Record> extends Message {
+    /** Tells whether a {@linkplain Rpc#transfer transfer} waits past its time-out, for as long as the node is still serving it. */
+    default boolean outlastsTimeOut() {
+        return false;
+    }
+
     /** The answer to a request that has nothing to report. */
     record Done() {}
 

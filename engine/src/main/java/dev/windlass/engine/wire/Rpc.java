@@ -6,6 +6,7 @@ import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.schema.Encoding;
 import java.lang.reflect.ParameterizedType;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Notices and calls between nodes. Either may be lost. Those from a node to itself skip the network and the codec. */
 public final class Rpc {
@@ -30,6 +32,9 @@ public final class Rpc {
     /** How often a waiting call asks whether it is still wanted. */
     private static final long POLL_MILLIS = 100;
 
+    /** A transfer that still sends chasers after this long has its line checked. */
+    private static final long LINE_DOUBT_MILLIS = 2_500;
+
     private final int self;
     private final Fibers fibers;
     private final Network network;
@@ -38,6 +43,8 @@ public final class Rpc {
     private final Map<Long, OpenCall> openCalls = new ConcurrentHashMap<>();
     private final Map<Integer, Long> pongTimes = new HashMap<>();
     private final Reachability reachability;
+    private final BulkLines bulkLines;
+    private final Callers callers;
     private IntConsumer pulseWatcher = _ -> {};
     private IntConsumer crashWatcher = _ -> {};
     private long nextCall;
@@ -52,10 +59,20 @@ public final class Rpc {
         this.network = network;
         this.nextCall = firstCall;
         this.reachability = new Reachability(fibers);
+        this.callers = new Callers(fibers);
+        this.bulkLines = new BulkLines(this, fibers, network);
         Envelope.expect(Envelope.Refusal.class);
         // Answered on the network's thread, so that no work on the fibers makes this process look dead.
         serveNoticesAside(Reachability.Ping.class, (sender, _) -> tell(sender, new Reachability.Pong()));
-        serveAside(Transit.Chaser.class, _ -> CompletableFuture.completedFuture(new Request.Done()));
+        addRoute(new Route(Transit.Chaser.class, Transit.Back.class, Runnable::run, (sender, envelope) -> {
+            Long call = ((Transit.Chaser) envelope.body()).call();
+            reply(
+                    sender,
+                    envelope,
+                    new Transit.Back(call != null && callers.remind(sender, call)),
+                    /* mayWait= */ false);
+        }));
+        serveAside(BulkLines.Check.class, bulkLines::answer);
         serveNotices(Reachability.Pong.class, (sender, _) -> {
             pongTimes.put(sender, fibers.now());
             reachability.heardFrom(sender);
@@ -129,9 +146,14 @@ public final class Rpc {
                 refuse(sender, envelope, refusal);
                 return;
             }
+            callers.noteArrival(sender, envelope.call());
             fibers.spawn(() -> {
                 try (reservation) {
-                    answer(sender, envelope, () -> handler.apply(request, reservation), /* mayWait= */ true);
+                    callers.serve(
+                            sender,
+                            envelope.call(),
+                            () -> answer(
+                                    sender, envelope, () -> handler.apply(request, reservation), /* mayWait= */ true));
                 }
             });
         }));
@@ -182,30 +204,48 @@ public final class Rpc {
      */
     public <R extends Record, Q extends Record & Request<R>> R call(
             int node, Q request, long timeoutMillis, BooleanSupplier stillWanted) {
-        return call(node, request, timeoutMillis, stillWanted, _ -> {});
+        return call(node, nextCall++, request, timeoutMillis, stillWanted, _ -> {});
     }
 
     /**
      * Like {@link #call}, for a request or an answer of any size. In the bulk lane their time {@linkplain Transit on the line} does
-     * not count, as long as the node answers pings. {@code onArrival} sees the answer before it waits for the caller's turn, on
+     * not count, as long as the node answers pings and the line is not {@linkplain BulkLines lost}. {@code onArrival} sees the answer before it waits for the caller's turn, on
      * any thread, and may drop it by throwing an {@link EngineException}.
      */
     public <R extends Record, Q extends Record & Request<R>> R transfer(
             int node, Q request, long timeoutMillis, BooleanSupplier stillWanted, Consumer<R> onArrival) {
-        if (node == self || request.lane() != Network.Lane.BULK) {
-            return call(node, request, timeoutMillis, stillWanted, onArrival);
+        long number = nextCall++;
+        if (node == self && request.outlastsTimeOut()) {
+            BooleanSupplier reminding = () -> {
+                var _ = callers.remind(self, number);
+                return stillWanted.getAsBoolean();
+            };
+            return call(node, number, request, Fibers.FOREVER, reminding, onArrival);
         }
+        if (node == self || request.lane() != Network.Lane.BULK) {
+            return call(node, number, request, timeoutMillis, stillWanted, onArrival);
+        }
+        long start = fibers.now();
         Map<CompletableFuture<Record>, Long> chases = new HashMap<>();
         Transit transit =
                 new Transit(fibers, timeoutMillis, () -> pongTimes.getOrDefault(node, Long.MIN_VALUE), back -> {
                     long call = chases.computeIfAbsent(back, _ -> nextCall++);
+                    if (fibers.now() - start >= LINE_DOUBT_MILLIS) {
+                        bulkLines.watch(self, node);
+                    }
                     openCalls.put(call, new OpenCall(node, _ -> {}, back));
-                    Envelope chaser = new Envelope(Envelope.Kind.REQUEST, call, new Transit.Chaser());
+                    Envelope chaser = new Envelope(
+                            Envelope.Kind.REQUEST, call, new Transit.Chaser(request.outlastsTimeOut() ? number : null));
                     send(node, Network.Lane.BULK, chaser, /* mayWait= */ false);
                 });
         try {
             return call(
-                    node, request, Fibers.FOREVER, () -> stillWanted.getAsBoolean() && !transit.isOverdue(), onArrival);
+                    node,
+                    number,
+                    request,
+                    Fibers.FOREVER,
+                    () -> stillWanted.getAsBoolean() && !transit.isOverdue() && !isLineLost(node),
+                    onArrival);
         } finally {
             chases.values().forEach(openCalls::remove);
         }
@@ -213,8 +253,7 @@ public final class Rpc {
 
     @SuppressWarnings("unchecked") // The answer was decoded as, or produced by a handler of, the request's R.
     private <R extends Record, Q extends Record & Request<R>> R call(
-            int node, Q request, long timeoutMillis, BooleanSupplier stillWanted, Consumer<R> onArrival) {
-        long call = nextCall++;
+            int node, long call, Q request, long timeoutMillis, BooleanSupplier stillWanted, Consumer<R> onArrival) {
         long start = fibers.now();
         CompletableFuture<Record> answer = new CompletableFuture<>();
         openCalls.put(call, new OpenCall(node, body -> onArrival.accept((R) body), answer));
@@ -242,17 +281,26 @@ public final class Rpc {
 
     /** Returns the nodes that this one has needed, and has been unable to reach for over a second. */
     public int[] unreachableNodes() {
-        return reachability.unreachableNodes();
+        return IntStream.concat(
+                        Arrays.stream(reachability.unreachableNodes()),
+                        bulkLines.lost().stream().mapToInt(Integer::intValue))
+                .distinct()
+                .sorted()
+                .toArray();
     }
 
     /** Tells whether a node has left a call, and then a ping, unanswered for a moment. Any thread may call this. */
     public boolean isLate(int node) {
-        return reachability.isLate(node);
+        return reachability.isLate(node) || isLineLost(node);
     }
 
-    /** Tells whether a node has left a call, and then two seconds of pings, unanswered. */
+    /** Tells whether a node has left a call, and then two seconds of pings, unanswered, or its bulk lane is lost. */
     public boolean isSilent(int node) {
-        return reachability.isSilent(node);
+        return reachability.isSilent(node) || isLineLost(node);
+    }
+
+    private boolean isLineLost(int node) {
+        return bulkLines.lost().contains(node);
     }
 
     /** Stops asking after nodes that are gone for good. */

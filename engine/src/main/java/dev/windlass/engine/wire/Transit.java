@@ -3,6 +3,7 @@ package dev.windlass.engine.wire;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Network;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ final class Transit {
     /** Most calls have ended by then, and so cost no chaser. */
     private static final long FIRST_CHASE_MILLIS = 400;
 
+    /** How often a node that is still serving a call hears that its caller waits. */
+    private static final long REMINDER_MILLIS = 1_000;
+
     private final Fibers fibers;
     private final long timeoutMillis;
     private final LongSupplier heardAt;
@@ -28,12 +32,15 @@ final class Transit {
     private @Nullable CompletableFuture<Record> back;
 
     /** It is answered at once. The refusal of a release that does not know it does as well. */
-    record Chaser() implements Request<Request.Done> {
+    record Chaser(@Nullable Long call) implements Request<Back> {
         @Override
         public Network.Lane lane() {
             return Network.Lane.BULK;
         }
     }
+
+    /** {@code serving} tells whether the node is still at the call that the chaser names. */
+    record Back(boolean serving) {}
 
     /**
      * @param heardAt tells when the node last answered a ping
@@ -55,12 +62,14 @@ final class Transit {
             return true;
         }
         if (back != null && back.isDone()) {
-            if (requestIsThrough) {
+            boolean serving =
+                    back.state() == Future.State.SUCCESS && back.resultNow() instanceof Back(boolean still) && still;
+            if (requestIsThrough && !serving) {
                 return true;
             }
             requestIsThrough = true;
             back = null;
-            chaseAt = now + timeoutMillis - FIRST_CHASE_MILLIS;
+            chaseAt = now + (serving ? REMINDER_MILLIS : timeoutMillis - FIRST_CHASE_MILLIS);
         }
         // Chasers would only pile up on the way to a silent node.
         if (now >= chaseAt && heardAt.getAsLong() >= startedAt) {

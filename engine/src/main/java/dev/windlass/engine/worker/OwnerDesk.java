@@ -24,10 +24,12 @@ import dev.windlass.engine.read.PartitionRows;
 import dev.windlass.engine.read.QueryTurns;
 import dev.windlass.engine.replica.Follow;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.wire.Callers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /** Answers the requests that go to a partition's owner. */
 final class OwnerDesk {
@@ -136,27 +138,27 @@ final class OwnerDesk {
 
     /** A brief query costs less than a turn would. */
     private Ask.Answers answer(Ask ask, Reservation request) {
-        long arrivedAt = node.fibers().now();
         Query query = node.catalog().requireQuery(ask.query());
         if (ask.bulk()) {
-            return bulkReads.call(() -> compute(ask, query, request, arrivedAt, () -> {}));
+            return bulkReads.call(() -> compute(ask, query, request, () -> {}));
         }
         if (query.handler() instanceof Query.BriefHandler) {
-            return compute(ask, query, request, arrivedAt, () -> {});
+            return compute(ask, query, request, () -> {});
         }
         // One that waits in line has no use for the oldest reservation's right to pass the limit.
         request.stepAside();
         try (QueryTurns.Turn turn = turns.await(ask, request.bytes())) {
             request.rejoin();
-            return compute(ask, query, request, arrivedAt, turn::noteAnswered);
+            return compute(ask, query, request, turn::noteAnswered);
         }
     }
 
-    private Ask.Answers compute(Ask ask, Query query, Reservation room, long arrivedAt, Runnable afterEachPartition) {
+    private Ask.Answers compute(Ask ask, Query query, Reservation room, Runnable afterEachPartition) {
         CallMemory memory = new CallMemory(room);
         memory.take(room.bytes());
         sizes.awaitRoom(memory, ask.query(), ask.requests());
-        BooleanSupplier callerWaits = () -> node.fibers().now() - arrivedAt < Router.RESEND_MILLIS;
+        LongPredicate heardWithin = Callers.current();
+        BooleanSupplier callerWaits = () -> heardWithin.test(Router.RESEND_MILLIS);
         List<CompletableFuture<PartitionRows>> answers = new ArrayList<>();
         for (PartitionRows request : ask.requests()) {
             partitions

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class RpcTest {
@@ -39,6 +41,7 @@ class RpcTest {
 
     private final End[] ends = {new End(0), new End(1)};
     private final CompletableFuture<Void> asked = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> callerWaited = new CompletableFuture<>();
 
     @BeforeEach
     void listen() {
@@ -47,7 +50,13 @@ class RpcTest {
                 asked.complete(null);
                 return end.fibers.await(new CompletableFuture<Request.Done>());
             });
-            end.rpc.serve(Ask.class, ask -> new Ask.Answers(ask.requests()));
+            end.rpc.serveThrough(_ -> MemoryAccount.unlimited().open(Use.ANSWERS), Ask.class, (ask, _) -> {
+                if (ask.bulk()) {
+                    end.fibers.sleep(2 * TIMEOUT_MILLIS);
+                    callerWaited.complete(Callers.current().test(2 * TIMEOUT_MILLIS));
+                }
+                return new Ask.Answers(ask.requests());
+            });
             end.rpc.listen();
         }
     }
@@ -109,6 +118,18 @@ class RpcTest {
         ends[1].receiver = (_, _) -> {};
 
         assertThatThrownBy(() -> ends[0].fibers.join(transfer())).hasMessageContaining("did not answer");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anExportWaitsForANodeThatIsStillServingItAndSaysSo(int node) {
+        Ask ask = new Ask(0, 0, "echo", List.of(), /* bulk= */ true, 0);
+
+        Ask.Answers answers =
+                ends[0].fibers.enter(() -> ends[0].rpc.transfer(node, ask, TIMEOUT_MILLIS, () -> true, _ -> {}));
+
+        assertThat(answers.found()).isEmpty();
+        assertThat(callerWaited.join()).isTrue();
     }
 
     private CompletableFuture<Ask.Answers> transfer() {

@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.memory.CallMemory;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -110,7 +111,14 @@ public final class Reply {
 
     private void answer(Route.Endpoint endpoint, Call call) throws IOException, InterruptedException {
         try {
-            ScopedValue.where(CallMemory.CURRENT, call.room().memory()).call(() -> {
+            ScopedValue.Carrier scope =
+                    ScopedValue.where(CallMemory.CURRENT, call.room().memory());
+            if (HttpMethod.GET.is(response.getRequest().getMethod())) {
+                // Once a reply has begun, its next write shows that the client has left.
+                scope = scope.where(
+                        Requester.CURRENT, new WaitingReader(() -> !response.isCommitted() && call.hasClientLeft()));
+            }
+            scope.call(() -> {
                 endpoint.answer(call, this);
                 return true;
             });

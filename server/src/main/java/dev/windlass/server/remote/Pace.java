@@ -1,9 +1,10 @@
 package dev.windlass.server.remote;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
- * How many batches may be under way. They share one line, so more than it carries only makes each take longer, until all look
+ * How many batches or pages may be under way. They share one line, so more than it carries only makes each take longer, until all look
  * silent and start again. The number doubles with each round of quick verdicts, and falls with each slow one.
  */
 final class Pace {
@@ -12,6 +13,7 @@ final class Pace {
 
     private final int most;
     private int allowed = 1;
+    private int calls;
 
     Pace(int most) {
         this.most = most;
@@ -19,6 +21,36 @@ final class Pace {
 
     synchronized int allowed() {
         return allowed;
+    }
+
+    /** Makes a call once fewer than are allowed are under way, and notes its time. */
+    <T> T call(Supplier<T> call) {
+        int allowedAtStart = awaitTurn();
+        long startNanos = System.nanoTime();
+        try {
+            return call.get();
+        } finally {
+            end(Duration.ofNanos(System.nanoTime() - startNanos), allowedAtStart);
+        }
+    }
+
+    private synchronized int awaitTurn() {
+        try {
+            while (calls >= allowed) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("Interrupted while waiting for the line", e);
+        }
+        calls++;
+        return allowed;
+    }
+
+    private synchronized void end(Duration taken, int allowedAtStart) {
+        note(taken, allowedAtStart);
+        calls--;
+        notifyAll();
     }
 
     /** @param underWay how many were allowed when the batch started, so that one slow round does not count many times */

@@ -18,6 +18,11 @@ record SimNetwork(Site site, NodeProcess process) implements Network {
     }
 
     @Override
+    public long quietMillis(int sender) {
+        return site.topology().isBulkCut(sender, process.node()) ? Long.MAX_VALUE : 0;
+    }
+
+    @Override
     public void listen(Receiver receiver) {
         site.wires().plugIn(process, receiver);
     }

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A node whose bulk connection is lost still answers pings, and so looks like one behind a slow line. */
+/** A node whose bulk connection is lost still answers pings, as does one behind a slow line. */
 class LostBulkLineTest {
     private static final int ACCOUNTS = 200;
 
@@ -45,6 +45,20 @@ class LostBulkLineTest {
             s.world.sleep(70_000);
 
             assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
+        });
+    }
+
+    @Test
+    void aLoopThatNeedsTheLineGoesOnWithoutOneOfItsNodes() {
+        afterOneWindow(() -> {
+            s.submit(1, 200);
+            s.cluster.site().topology().cutBulk(3, 4);
+
+            s.close(1);
+            s.world.sleep(30_000);
+
+            assertThat(s.clients.status().published()).isEqualTo(1);
+            s.clients.readWhole(1);
         });
     }
 
