@@ -13,4 +13,7 @@ The tester's first guess was that a hold could fill the heap or the disk. It can
 
 **Test.** `BudgetTest.laterInputThatTheOpenWindowWaitsForLeavesRoomForThatWindowsOwn`.
 
-**Cost.** About a tenth less of such input fits. On a node whose state already takes most of its memory, an eighth of the backlog is under 5% of it, and the open window can still meet the shortage.
+**Cost.** About a tenth less of such input fits.
+
+**On a nearly full node** the eighth was under 5% of the memory, which a shortage counts as no room, so the open window was refused all the same. The room that later input leaves now counts to its last byte.
+`BudgetTest.aNodeWhoseStateIsNearlyFull…` shows it.

@@ -9,6 +9,7 @@ import dev.windlass.cluster.ledgers.DiskSpace;
 import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.cluster.metadata.LineageKeeper;
 import dev.windlass.cluster.metadata.Voter;
+import dev.windlass.cluster.metadata.VoterMemory;
 import dev.windlass.cluster.metadata.ZooKeeperMetadata;
 import dev.windlass.cluster.metadata.ZooKeeperTls;
 import dev.windlass.cluster.network.NettyNetwork;
@@ -64,6 +65,7 @@ public final class ClusterPlatform implements AutoCloseable {
             ListFollower follower = own(ListFollower.start(config, directory, register));
             NettyNetwork network = own(NettyNetwork.start(config, memory));
             Voter voter = own(Voter.start(config));
+            own(new VoterMemory(voter, memory));
             metadata.awaitQuorum();
             follower.catchUp();
             check.against(metadata);

@@ -6,9 +6,11 @@ import org.apache.jute.InputArchive;
 import org.apache.jute.OutputArchive;
 import org.apache.jute.Record;
 import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ServerMetrics;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnDigest;
@@ -23,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * and no write is repeated. So a digest that differs from the leader's is a real fault, and it stops the voter.
  */
 final class Replica extends ZKDatabase {
+    static {
+        // By default a tree keeps counters for every top-level name that it has ever had, and each page of history has
+        // its own.
+        ServerMetrics.metricsProviderInitialized(new NullMetricsProvider());
+    }
+
     private final HistoryWriter writer;
     private final ClusterIdentity identity;
     /** Serves a whole election, and is dropped at the next write. */

@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Metadata;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
+import org.apache.zookeeper.server.ServerMetrics;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,36 @@ class ZooKeeperMetadataTest {
         metadata.delete("..").get();
         metadata.delete("..").get();
         assertThat(metadata.read("..").get()).isEmpty();
+    }
+
+    @Test
+    void aDeletedKeyLeavesNoCounterBehind() throws Exception {
+        metadata.compareAndSet("history-7", ABSENT, ONE).get();
+        metadata.delete("history-7").get();
+
+        List<String> counters = new ArrayList<>();
+        ServerMetrics.getMetrics().getMetricsProvider().dump((name, _) -> counters.add(name));
+        assertThat(counters).noneMatch(name -> name.contains("history-7"));
+    }
+
+    @Test
+    void whatIsStoredIsCountedInTheVotersHeap() throws Exception {
+        MemoryAccount account = MemoryAccount.unlimited();
+        voters.stop(0);
+        try (Voter voter = Voter.start(voters.config(0));
+                var _ = new VoterMemory(voter, account)) {
+            voters.awaitServing(0);
+            for (int page = 0; page < 10; page++) {
+                metadata.compareAndSet("history-" + page, ABSENT, new byte[500_000])
+                        .get();
+            }
+            Voters.await("count the pages", () -> account.reservedBytes(Use.METADATA) > 10_000_000);
+
+            for (int page = 0; page < 10; page++) {
+                metadata.delete("history-" + page).get();
+            }
+            Voters.await("forget the pages", () -> account.reservedBytes(Use.METADATA) == 0);
+        }
     }
 
     @Test

@@ -49,7 +49,9 @@ public final class Contraction implements Job {
     public void define(Dataflow flow) {
         flow.declare(Forest.ACCOUNTS, Forest.ARRIVALS, SizeIndex.SIZES, SizeIndex.ENTRIES);
         flow.declare(Joins.ARCHIVE, MergeLog.GROUPS, MergeLog.FORMER_RINGS, MainParts.TAKEOVERS);
-        Stream.of(Forest.ACCOUNTS, MergeLog.GROUPS, SizeIndex.ENTRIES)
+        // One link can join any two components, so all accounts together must fit in one.
+        flow.declare(new RowLimit(Forest.ACCOUNTS.name(), Forest.MAX_REFERENCE, Forest.MAX_NUMBER));
+        Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES)
                 .forEach(part -> flow.declare(new RowLimit(part.name(), Forest.MAX_REFERENCE)));
         flow.declare(OldHooks.ARCHIVE, Corrections.LINKS);
         flow.declare(Intake.LINKS, HalfLinks.CHANNEL, WaitingLinks.QUESTIONS, WaitingLinks.ANSWERS, Hooks.PROPOSALS);

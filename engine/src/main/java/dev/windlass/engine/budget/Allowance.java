@@ -1,5 +1,6 @@
 package dev.windlass.engine.budget;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskIsScarce whether freeing deleted ledgers is worth copying much that is still needed
  * @param nextUntilBytes like {@code untilBytes}, for the next window to close, which may have more
  * @param nextClusterBytes like {@code clusterBytes}, for that window
+ * @param warnings what was nearly full when all nodes were last up, for a node that becomes the coordinator while one is down
  */
 public record Allowance(
         long incarnation,
@@ -20,4 +22,5 @@ public record Allowance(
         @Nullable Room shortage,
         boolean diskIsScarce,
         long nextUntilBytes,
-        long nextClusterBytes) {}
+        long nextClusterBytes,
+        List<Room> warnings) {}

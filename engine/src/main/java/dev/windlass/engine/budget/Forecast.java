@@ -11,13 +11,16 @@ public record Forecast(Room room, long inputBytes) {
 
     /** {@code bytesPerInputByte} is how fast the need may grow. {@code settled} leaves out the pending input. */
     static Forecast of(Room settled, long pendingBytes, double bytesPerInputByte) {
+        Forecast exact = exact(settled, pendingBytes, bytesPerInputByte);
+        long left = settled.limitBytes() - exact.room.neededBytes();
+        return left <= settled.limitBytes() / LIMIT_PER_NEGLIGIBLE_BYTE ? new Forecast(exact.room, 0) : exact;
+    }
+
+    /** Like {@link #of}, but any room counts. */
+    static Forecast exact(Room settled, long pendingBytes, double bytesPerInputByte) {
         long needed = settled.neededBytes() + (long) (pendingBytes * bytesPerInputByte);
-        long left = settled.limitBytes() - needed;
-        return new Forecast(
-                new Room(settled.resource(), settled.node(), needed, settled.limitBytes()),
-                left <= Math.max(0, settled.limitBytes()) / LIMIT_PER_NEGLIGIBLE_BYTE
-                        ? 0
-                        : (long) (left / bytesPerInputByte));
+        return new Forecast(new Room(settled.resource(), settled.node(), needed, settled.limitBytes()), (long)
+                (Math.max(0, settled.limitBytes() - needed) / bytesPerInputByte));
     }
 
     public Forecast orTighter(Forecast other) {

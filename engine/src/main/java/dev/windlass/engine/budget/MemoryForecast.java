@@ -2,6 +2,7 @@ package dev.windlass.engine.budget;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Forecasts the pages that each worker needs. Partitions are spread by their number, so the fullest node decides. */
@@ -35,10 +36,17 @@ public final class MemoryForecast {
 
     /**
      * Returns the forecast for the next window to close. Later windows show what they really need only after it, so their input
-     * must not keep it out. At worst they then use up the reserve for a lost node, but they still fit where they are.
+     * must not keep it out. At worst they then use up the reserve for a lost node, but they still fit where they are. That room counts
+     * to its last byte, since the nodes have kept the end of it for this window.
+     *
+     * @param settle applies to the forecast without the later input
      */
     public static Optional<Forecast> forNextWindow(
-            Layout layout, Map<Integer, Usage> live, long pendingBytes, long laterBytes) {
+            Layout layout,
+            Map<Integer, Usage> live,
+            long pendingBytes,
+            long laterBytes,
+            UnaryOperator<Forecast> settle) {
         Map<Integer, Long> owned = layout.owned(Footprint::pageBytes);
         Stream<Forecast> withoutLoss = live.entrySet().stream()
                 .filter(node -> owned.containsKey(node.getKey()))
@@ -47,9 +55,9 @@ public final class MemoryForecast {
                         node.getKey(),
                         owned.getOrDefault(node.getKey(), 0L),
                         node.getValue().pageCapacityBytes()))
-                .map(room -> Forecast.of(
+                .map(room -> Forecast.exact(
                         room, pendingBytes, PAGE_BYTES_PER_INPUT_BYTE * layout.presentShareOf(room.node())));
-        return Stream.concat(of(layout, live, pendingBytes - laterBytes).stream(), withoutLoss)
+        return Stream.concat(of(layout, live, pendingBytes - laterBytes).map(settle).stream(), withoutLoss)
                 .reduce(Forecast::orTighter);
     }
 }

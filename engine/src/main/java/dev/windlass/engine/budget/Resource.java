@@ -5,5 +5,7 @@ public enum Resource {
     MEMORY,
     DISK,
     /** The numbers by which one partition addresses the rows of a table or an archive. */
-    ROWS
+    ROWS,
+    /** The voters' heap, which has a record for every ledger and for every kept window with input. */
+    METADATA
 }

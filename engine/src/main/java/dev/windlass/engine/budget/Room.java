@@ -41,7 +41,11 @@ public record Room(Resource resource, int node, long neededBytes, long limitByte
                         + " Enlarge the disks, add nodes, or shorten --keep-links";
             case ROWS ->
                 "Node %d has a partition that needs %.0f rows in one table or archive, and may have %.0f."
-                        + " Send the input to a new cluster with more --partitions, or shorten --keep if it is old values";
+                        + " Send the input to a new cluster with more --partitions, up to 17 billion accounts in all,"
+                        + " or shorten --keep if it is old values";
+            case METADATA ->
+                "Node %d is a voter that needs %.0f MiB of heap for the records of ledgers and windows, and may use %.0f MiB."
+                        + " Raise the voters' --memory, or shorten --keep-links and --keep";
         };
         double unit = resource == Resource.ROWS ? 1 : BYTES_PER_MIB;
         return String.format(Locale.ROOT, pattern, node, neededBytes / unit, limitBytes / unit);

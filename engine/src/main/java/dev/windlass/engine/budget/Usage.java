@@ -12,6 +12,7 @@ import java.util.List;
  * @param pendingBytes the input that it has let in, and that has not become state yet
  * @param wantedBytes the size of a batch that it has lately turned away for lack of allowance, or 0
  * @param laterBytes how much of the pending input is for windows after the next one to close
+ * @param metadataBytes how much of its heap, which is {@code heapBytes}, it needs as a voter
  */
 public record Usage(
         long pageCapacityBytes,
@@ -20,4 +21,6 @@ public record Usage(
         long admittedBytes,
         long pendingBytes,
         long wantedBytes,
-        long laterBytes) {}
+        long laterBytes,
+        long metadataBytes,
+        long heapBytes) {}

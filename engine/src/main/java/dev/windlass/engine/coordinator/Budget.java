@@ -8,6 +8,7 @@ import dev.windlass.engine.budget.Forecast;
 import dev.windlass.engine.budget.Layout;
 import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.budget.MemoryForecast;
+import dev.windlass.engine.budget.MetadataForecast;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.budget.RowForecast;
@@ -24,11 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Forecasts the cluster's memory, disk and rows from the nodes' reports, and shares out the input for which there is room. */
+/** Forecasts the cluster's memory, disk, rows and metadata from the nodes' reports, and shares out the input for which there is room. */
 final class Budget {
     private static final Logger LOG = LoggerFactory.getLogger(Budget.class);
 
@@ -65,6 +67,7 @@ final class Budget {
         this.roster = roster;
         this.footprints = new Footprints(
                 node.fibers(), node.platform().metadata(), node.settings().partitions());
+        node.view().warnings().forEach(room -> roomsWithAllUp.put(room.resource(), room));
         this.sinceReview = new Timeout(node.fibers()::now);
         this.sinceProgress = new Timeout(node.fibers()::now);
         this.starved = new Timeout(node.fibers()::now);
@@ -106,10 +109,14 @@ final class Budget {
         Forecast disk = unlessStillShort(DiskForecast.of(layout, live, allUp, pendingBytes));
         forecasts.put(Resource.DISK, disk);
         diskAfterAnyLoss = DiskForecast.afterAnyLoss(layout, live, allUp, pendingBytes);
-        Optional<Forecast> rows = RowForecast.of(layout, pendingBytes).map(this::unlessStillShort);
-        rows.ifPresent(fullest -> forecasts.put(Resource.ROWS, fullest));
-        Forecast diskOrRows = rows.map(disk::orTighter).orElse(disk);
+        Stream.of(RowForecast.of(layout, pendingBytes), MetadataForecast.of(layout, live, pendingBytes))
+                .flatMap(Optional::stream)
+                .forEach(notable -> forecasts.put(notable.room().resource(), unlessStillShort(notable)));
+        Forecast besideMemory = forecasts.values().stream()
+                .filter(forecast -> forecast.room().resource() != Resource.MEMORY)
+                .reduce(disk, Forecast::orTighter);
         if (allUp) {
+            roomsWithAllUp.clear();
             rooms().forEach(room -> roomsWithAllUp.put(room.resource(), room));
         }
         Forecast tightest =
@@ -123,10 +130,9 @@ final class Budget {
         long laterBytes = live.values().stream().mapToLong(Usage::laterBytes).sum();
         Forecast nextWindow = overload != null
                 ? tightest
-                : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes)
-                        .map(this::unlessStillShort)
-                        .map(diskOrRows::orTighter)
-                        .orElse(diskOrRows);
+                : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes, this::unlessStillShort)
+                        .map(besideMemory::orTighter)
+                        .orElse(besideMemory);
         shareOut(tightest, nextWindow, reports, plan);
         log();
     }
@@ -199,6 +205,8 @@ final class Budget {
         boolean diskIsScarce = forecasts.values().stream()
                 .map(Forecast::room)
                 .anyMatch(room -> room.resource() == Resource.DISK && room.deservesWarning());
+        List<Room> warnings =
+                roomsWithAllUp.values().stream().filter(Room::deservesWarning).toList();
         reports.forEach((node, report) -> allowances.put(
                 node,
                 new Allowance(
@@ -208,7 +216,8 @@ final class Budget {
                         shortage,
                         diskIsScarce,
                         report.usage().admittedBytes() + nextShareBytes,
-                        nextWindow.inputBytes())));
+                        nextWindow.inputBytes(),
+                        warnings)));
     }
 
     /** A shortage is in the {@link FailureLog}. */

@@ -107,7 +107,7 @@ final class FailureWatch {
         withoutShortage.runWhile(shortage == null);
         if (shortage != null) {
             Cause cause = switch (shortage.resource()) {
-                case MEMORY -> Cause.SHORT_OF_MEMORY;
+                case MEMORY, METADATA -> Cause.SHORT_OF_MEMORY;
                 case DISK -> Cause.SHORT_OF_DISK;
                 case ROWS -> Cause.SHORT_OF_ROWS;
             };

@@ -5,12 +5,16 @@ import dev.windlass.api.Combiner;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.platform.Network;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts one thread's messages on one channel by partition, and combines and posts them whenever it holds enough. */
 final class SortingOutbox implements Outbox {
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
+
+    /** All that is held may be for one partition, and then travels in one frame. */
+    private static final int MAX_HELD_BYTES = Network.MAX_FRAME_BYTES / 3;
 
     private final Channel channel;
     private final int channelNumber;
@@ -29,7 +33,7 @@ final class SortingOutbox implements Outbox {
         this.channel = channel;
         this.channelNumber = channelNumber;
         this.mail = mail;
-        this.limitBytes = limitBytes;
+        this.limitBytes = Math.min(limitBytes, MAX_HELD_BYTES);
         this.batches = new Rows[partitions];
         this.rowBytes = channel.width() * Long.BYTES;
         this.lastBatch = new Rows(channel.width());

@@ -11,6 +11,8 @@ public enum Use {
     INPUT("accepted input", Urgency.VITAL, 40, 1_000),
     JOURNALS("reads of journals", Urgency.VITAL, 30, 250),
     NETWORK("frames between nodes", Urgency.VITAL, 10, 1_000),
+    /** A voter's copy of the metadata, which is counted as it is found. */
+    METADATA("a voter's metadata", Urgency.VITAL, 0, 1_000),
     INTAKE("batches that wait for a verdict", Urgency.PEER, 10, 250),
     ANSWERS("answers to other nodes", Urgency.PEER, 10, 200),
     BATCHES("batches of links", Urgency.CLIENT, 10, 200),

@@ -4,6 +4,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Kept;
+import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.state.CarriedState;
@@ -56,6 +57,7 @@ public final class ClusterView {
     private volatile int[] downNodes = {};
     private volatile List<SlowNode> slowNodes = List.of();
     private @Nullable Batch batch;
+    private List<Room> warnings = List.of();
 
     public ClusterView(Fibers fibers, Shape shape, EngineSettings settings) {
         this.settings = settings;
@@ -92,6 +94,8 @@ public final class ClusterView {
         sequence = directive.sequence();
         starvation = directive.starvation();
         batch = directive.batch();
+        warnings =
+                directive.allowance() == null ? warnings : directive.allowance().warnings();
         Directive.Authority authority = directive.authority();
         if (authority != null) {
             contactSince = isInContact() ? contactSince : fibers.now();
@@ -110,6 +114,11 @@ public final class ClusterView {
             latest = directive.latest();
         }
         return true;
+    }
+
+    /** Returns what was nearly full when all nodes were last up. */
+    public List<Room> warnings() {
+        return warnings;
     }
 
     public Signal changed() {

@@ -12,6 +12,7 @@ import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Outstanding;
 import dev.windlass.engine.ingest.PassSize;
 import dev.windlass.engine.log.OpeningLimit;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
@@ -181,7 +182,9 @@ final class OwnedPartitions {
                 admission.credit().admittedBytes(),
                 admission.backlogBytes(),
                 admission.credit().wantedBytes(),
-                admission.laterBytes());
+                admission.laterBytes(),
+                node.memory().reservedBytes(Use.METADATA),
+                node.memory().heapBytes());
     }
 
     /** This node may have missed plans, and the others may still be opening what those gave them. */

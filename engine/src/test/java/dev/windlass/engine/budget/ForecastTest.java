@@ -108,7 +108,7 @@ class ForecastTest {
     }
 
     private static long nextWindowInput(Map<Integer, Usage> live, long pendingBytes, long laterBytes) {
-        return MemoryForecast.forNextWindow(layout(5, MIB), live, pendingBytes, laterBytes)
+        return MemoryForecast.forNextWindow(layout(5, MIB), live, pendingBytes, laterBytes, forecast -> forecast)
                 .orElseThrow()
                 .inputBytes();
     }
@@ -142,6 +142,8 @@ class ForecastTest {
                 100 * MIB,
                 List.of(),
                 new Disk.Space(device, freeMib * MIB, ledgerMib * MIB, cacheMib * MIB),
+                0,
+                0,
                 0,
                 0,
                 0,

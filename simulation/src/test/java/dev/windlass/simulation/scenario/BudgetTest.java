@@ -14,6 +14,8 @@ import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Components;
@@ -136,6 +138,26 @@ class BudgetTest {
     }
 
     @Test
+    void aNodeWhoseStateIsNearlyFullKeepsRoomForTheOpenWindowToo() {
+        s.nodes = 1;
+        s.partitions = 1;
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            while (status().reserves().rooms().getFirst().share() < 0.85) {
+                requireTimeLeft();
+                writeWindow();
+            }
+            s.world.sleep(SETTLE_MILLIS);
+            s.clients.writer().sayHolding(nextWindow * Scenario.WINDOW_MILLIS);
+            s.world.start(() -> IntStream.range(0, 200).forEach(_ -> s.submit(nextWindow + 1, 20)));
+            s.await("run short", () -> status().reserves().shortage() != null);
+            s.world.sleep(SETTLE_MILLIS);
+
+            s.clients.expect("send a record of the open window", () -> s.submit(nextWindow, 1));
+        });
+    }
+
+    @Test
     void laterInputThatTheOpenWindowWaitsForLeavesRoomForThatWindowsOwn() {
         s.nodes = 1;
         s.partitions = 1;
@@ -199,7 +221,30 @@ class BudgetTest {
     }
 
     @Test
-    void aWarningStaysWhileANodeIsDown() {
+    void votersWhoseMetadataNearsTheirHeapHaveWritesRefusedUntilItShrinks() {
+        s.run(() -> {
+            long limit = s.cluster.memory(1).heapBytes() / 4;
+            Reservation metadata = s.cluster.memory(1).openGauge(Use.METADATA);
+            metadata.resize(limit * 8 / 10);
+            startWriting();
+            s.world.sleep(SETTLE_MILLIS);
+            assertThat(status().ready()).isTrue();
+            assertThat(status().reserves().rooms())
+                    .anyMatch(room -> room.resource() == Resource.METADATA && room.deservesWarning());
+
+            metadata.resize(limit);
+            awaitShortage(Resource.METADATA);
+            assertThat(status().backlogBytes()).isZero();
+            s.clients.readWhole(status().published());
+
+            metadata.resize(limit / 4);
+            assertWritesGoOn();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWarningStaysWhileANodeIsDown(boolean isCoordinator) {
         s.run(() -> {
             restartWithPages(s.cluster.nodes(), PAGE_BYTES);
             // Well past the mark, since the share also counts input that has yet to run.
@@ -210,7 +255,7 @@ class BudgetTest {
             s.world.sleep(SETTLE_MILLIS);
             double before = status().reserves().rooms().getFirst().share();
 
-            s.cluster.crash((status().coordinator() + 1) % s.nodes);
+            s.cluster.crash((status().coordinator() + (isCoordinator ? 0 : 1)) % s.nodes);
             s.await("take the partitions over", () -> hasPlacedAll(status()));
             s.world.sleep(SETTLE_MILLIS);
 

@@ -47,7 +47,9 @@ public final class Forest {
     private static final int REFERENCE_BITS = 28;
     private static final int KIND_SHIFT = 62;
     public static final int MAX_REFERENCE = (1 << REFERENCE_BITS) - 2;
-    private static final long MAX_NUMBER = (1L << (KIND_SHIFT - REFERENCE_BITS)) - 1;
+
+    /** The size of the largest component. */
+    public static final long MAX_NUMBER = (1L << (KIND_SHIFT - REFERENCE_BITS)) - 1;
 
     private static final long REFERENCE_MASK = (1 << REFERENCE_BITS) - 1;
 
