@@ -55,7 +55,7 @@ public final class Lockstep {
             steps.forEach(WindowLoop.Step::help);
             waiting.forEach(loop -> loop.forwardInbox(outgoing));
         });
-        return new Tally(steps.stream().map(WindowLoop.Step::tally).toList(), false, oldest().usedCache());
+        return new Tally(steps.stream().map(WindowLoop.Step::tally).toList(), false, oldest().usedCache(), false);
     }
 
     /** Adds up two tallies of the running superstep. */
@@ -69,7 +69,11 @@ public final class Lockstep {
                 sums.add(loop.sum(left.loops().get(sums.size()), right.loops().get(sums.size())));
             }
         }
-        return new Tally(sums, left.cutWanted() || right.cutWanted(), left.usedCache() || right.usedCache());
+        return new Tally(
+                sums,
+                left.cutWanted() || right.cutWanted(),
+                left.usedCache() || right.usedCache(),
+                left.cutFailed() || right.cutFailed());
     }
 
     /** Moves past the barrier, given the tally of all nodes and the mail that now holds this node's messages. */

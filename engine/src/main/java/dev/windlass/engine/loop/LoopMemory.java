@@ -36,6 +36,17 @@ public final class LoopMemory implements AutoCloseable {
         this.reservation = account.openGauge(Use.PASSES);
     }
 
+    /** Returns memory for work beside loops that may have filled the heap. Its refusal does not fail them. */
+    public static LoopMemory besideLoops(MemoryAccount account) {
+        LoopMemory memory = new LoopMemory(account);
+        memory.allocatedBytes.set(account.heapBytes() / HEAP_PER_HARMLESS_BYTE);
+        return memory;
+    }
+
+    public boolean hasRefused() {
+        return refusal != null;
+    }
+
     /** Comes after each turn of a loop, on the thread that gave it. */
     void count(PartitionLoop loop, long window) {
         long bytes = set(loop, loop.heapBytes(account));
@@ -79,6 +90,7 @@ public final class LoopMemory implements AutoCloseable {
 
     @Override
     public void close() {
+        account.guard().ifPresent(guard -> guard.forget(reservation));
         reservation.close();
     }
 
@@ -111,7 +123,7 @@ public final class LoopMemory implements AutoCloseable {
             if (total < account.heapBytes() / HEAP_PER_HARMLESS_BYTE || total / step == (total - bytes) / step) {
                 return maker.get();
             }
-            return account.guard().orElseThrow().admit(account.sizeOfArray(bytes), maker, this::refuse);
+            return account.guard().orElseThrow().admit(reservation, account.sizeOfArray(bytes), maker, this::refuse);
         }
 
         private EngineException refuse() {

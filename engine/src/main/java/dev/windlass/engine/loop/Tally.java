@@ -8,9 +8,10 @@ import java.util.List;
  * @param loops one for each window that ran the superstep, oldest first
  * @param cutWanted whether some node asks for the oldest loop to be saved before the next superstep
  * @param usedCache whether the oldest loop has used the cache, which no cut holds
+ * @param cutFailed whether some node has had no room to save the oldest loop
  */
-public record Tally(List<LoopTally> loops, boolean cutWanted, boolean usedCache) {
-    public Tally withCutWanted(boolean wanted) {
-        return new Tally(loops, wanted, usedCache);
+public record Tally(List<LoopTally> loops, boolean cutWanted, boolean usedCache, boolean cutFailed) {
+    public Tally withCut(boolean wanted, boolean failed) {
+        return new Tally(loops, wanted, usedCache, failed);
     }
 }

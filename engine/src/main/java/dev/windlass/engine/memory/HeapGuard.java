@@ -1,6 +1,8 @@
 package dev.windlass.engine.memory;
 
 import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -29,6 +31,9 @@ public final class HeapGuard {
     /** What threads have been let through with, and may not have allocated yet. */
     private final AtomicLong pendingBytes = new AtomicLong();
 
+    /** The reservations of the loops that have come here. */
+    private final Set<Reservation> largeLoops = ConcurrentHashMap.newKeySet();
+
     private volatile long lastLiveBytes;
 
     HeapGuard(Heap heap, MemoryAccount account) {
@@ -37,7 +42,8 @@ public final class HeapGuard {
     }
 
     /** Makes something of about that size if there is room for it, and otherwise throws the refusal. */
-    public <T> T admit(long bytes, Supplier<T> maker, Supplier<RuntimeException> refusal) {
+    public <T> T admit(Reservation loops, long bytes, Supplier<T> maker, Supplier<RuntimeException> refusal) {
+        largeLoops.add(loops);
         pendingBytes.addAndGet(bytes);
         try {
             if (isSuspect() && !hasRoom()) {
@@ -47,6 +53,16 @@ public final class HeapGuard {
         } finally {
             pendingBytes.addAndGet(-bytes);
         }
+    }
+
+    /** Notes that some loops have ended. */
+    public void forget(Reservation loops) {
+        largeLoops.remove(loops);
+    }
+
+    /** Tells whether calls may hold that much, beside loops that may hold more than the account knows. */
+    boolean leavesRoomForCalls(long bytes) {
+        return largeLoops.stream().allMatch(Reservation::isClosed) || heap.olderBytes() + bytes <= share(SUSPECT_SHARE);
     }
 
     private boolean isSuspect() {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>past the pool, if it is its use's oldest. So every use moves on, and reservations that grow in steps cannot wait for
  *       each other. Requests may overdraw only by a part of the collector's room.
  * </ol>
+ *
+ * <p>Beside a large loop, requests borrow only what the {@link HeapGuard} finds free.
  */
 public final class MemoryAccount {
     /** How long a client's call waits for room in the engine before it is refused. */
@@ -42,6 +44,7 @@ public final class MemoryAccount {
     private final Map<Use, Balance> balances = new EnumMap<>(Use.class);
     private final List<Waiter> waiters = new ArrayList<>();
     private long borrowedBytes;
+    private long borrowedByCalls;
     private long opened;
 
     private record Waiter(Reservation reservation, long bytes, CompletableFuture<Void> granted) {}
@@ -245,6 +248,11 @@ public final class MemoryAccount {
         if (moreBorrowed <= 0) {
             return true;
         }
+        if (!reservation.use().isVital()
+                && guard.isPresent()
+                && !guard.get().leavesRoomForCalls(borrowedByCalls + moreBorrowed)) {
+            return false;
+        }
         if (isOldest(reservation)) {
             return reservation.use().isVital()
                     || (!poolAwaited && borrowedBytes + moreBorrowed <= poolBytes + overdraftBytes);
@@ -268,6 +276,7 @@ public final class MemoryAccount {
         Balance balance = balanceOf(reservation.use());
         long change = bytes - reservation.bytes();
         borrowedBytes += balance.moreBorrowed(change);
+        borrowedByCalls += reservation.use().isVital() ? 0 : balance.moreBorrowed(change);
         balance.reservedBytes += change;
         reservation.setBytes(bytes);
     }

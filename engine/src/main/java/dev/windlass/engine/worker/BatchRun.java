@@ -180,7 +180,7 @@ final class BatchRun {
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);
         if (index == 0) {
-            cutter = new Cutter(node, plan, batch, loop, shares, encodings);
+            cutter = new Cutter(node, plan, batch, loop, shares);
         }
     }
 
@@ -191,7 +191,8 @@ final class BatchRun {
     private void superstep() {
         Barrier barrier = barrier(barriers++);
         Mail mail = exchange.mail(barrier);
-        Tally own = loops.superstep(mail).withCutWanted(cutter != null && cutter.isDue());
+        Tally own =
+                loops.superstep(mail).withCut(cutter != null && cutter.isDue(), cutter != null && cutter.hasFailed());
         Tally total = exchange.pass(barrier, own, loops::sum);
         loops.advance(total, mail);
         if (cutter != null) {

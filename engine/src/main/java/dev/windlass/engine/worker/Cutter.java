@@ -3,6 +3,7 @@ package dev.windlass.engine.worker;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.loop.CutPart;
+import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.WindowLoop;
 import dev.windlass.engine.protocol.Batch;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Saves the loop of one pass between supersteps once it has run for long, and resumes it from there.
@@ -25,8 +28,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Any member may ask for a cut, on a barrier, and then all write theirs before the next superstep. Passing the next
  * barrier proves that all have, and the owner of partition 0 then has the coordinator record it. A member that writes a cut so
  * knows that the last but one is recorded, and keeps only these three.
+ *
+ * <p>A member that has no room for its part says so on that next barrier. The cut is then not recorded, and the pass makes no other.
  */
 final class Cutter {
+    private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
+
     /** A loop that ends sooner is cheaper to run again than to save. */
     private static final long MIN_INTERVAL_MILLIS = 5_000;
 
@@ -44,26 +51,19 @@ final class Cutter {
     private final int pass;
     private final WindowLoop loop;
     private final Map<WindowLoop.Share, StateLog> logs;
-    private final Encodings encodings;
     private final Deque<Attachment.Cut> lineage = new ArrayDeque<>();
     private CoordinatorCalls.@Nullable RecordCut unrecorded;
     private long dueAt;
     private int lastCutBarriers;
+    private boolean failed;
 
-    Cutter(
-            NodeContext node,
-            Plan plan,
-            Batch batch,
-            WindowLoop loop,
-            Map<WindowLoop.Share, StateLog> logs,
-            Encodings encodings) {
+    Cutter(NodeContext node, Plan plan, Batch batch, WindowLoop loop, Map<WindowLoop.Share, StateLog> logs) {
         this.node = node;
         this.plan = plan;
         this.window = loop.window();
         this.pass = batch.pass();
         this.loop = loop;
         this.logs = logs;
-        this.encodings = encodings;
         this.dueAt = firstDueAt();
     }
 
@@ -94,8 +94,16 @@ final class Cutter {
                         >= node.tuning().cutEverySupersteps();
     }
 
+    /** Tells whether this member has had no room for a cut. */
+    boolean hasFailed() {
+        return failed;
+    }
+
     /** Does what is to be done once the loop has moved past a barrier. */
     void afterBarrier(Tally total) {
+        if (total.cutFailed()) {
+            return;
+        }
         List<Runnable> writes = new ArrayList<>();
         if (unrecorded != null && plan.owners()[0] == node.id()) {
             CoordinatorCalls.RecordCut request = unrecorded;
@@ -117,6 +125,25 @@ final class Cutter {
         if (lineage.size() > KEPT_CUTS) {
             lineage.remove();
         }
+        LoopMemory memory = LoopMemory.besideLoops(node.memory());
+        try (memory) {
+            save(cut, new Encodings(node, memory));
+        } catch (EngineException e) {
+            if (!memory.hasRefused()) {
+                throw e;
+            }
+            LOG.warn("The heap has no room to save window {}, so a failure would start its pass again", window);
+            failed = true;
+            return;
+        }
+        unrecorded =
+                new CoordinatorCalls.RecordCut(cut, pass, node.catalog().job().build(), usedCache);
+        lastCutBarriers = cut.barriers();
+        long end = node.fibers().now();
+        dueAt = end + intervalAfter(end - start);
+    }
+
+    private void save(Attachment.Cut cut, Encodings encodings) {
         IdentityHashMap<WindowLoop.Share, Long> bytes = new IdentityHashMap<>();
         if (node.memory().guard().isPresent()) {
             node.fibers()
@@ -136,11 +163,6 @@ final class Cutter {
                                 }
                             });
         });
-        unrecorded =
-                new CoordinatorCalls.RecordCut(cut, pass, node.catalog().job().build(), usedCache);
-        lastCutBarriers = cut.barriers();
-        long end = node.fibers().now();
-        dueAt = end + intervalAfter(end - start);
     }
 
     private long firstDueAt() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -104,11 +105,14 @@ class FullHeapIT {
     }
 
     @Test
-    void aCutThatDoesNotFitFailsItsWindow() throws IOException {
-        try (RunningCluster cluster = createWide("endless=true")) {
-            TutorialIT.send(cluster, "too-large", Caller.CSV, "time,mebibytes\n0,58");
+    void aWindowGoesOnWithoutACutThatDoesNotFit() throws IOException {
+        try (RunningCluster cluster = createWide("seconds=12")) {
+            TutorialIT.send(cluster, "too-large-to-save", Caller.CSV, "time,mebibytes\n0,58");
 
-            assertFailsForHeap(cluster, 0);
+            cluster.publish(0);
+
+            assertThat(Files.readString(cluster.directory().resolve("data/logs/node-0.log")))
+                    .contains("no room to save window 0");
         }
     }
 

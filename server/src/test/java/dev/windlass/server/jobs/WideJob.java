@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Adds rows that pack into nearly nothing, to each of its {@code tables}. With the parameter {@code endless}, its loop then runs for ever, and so is cut. */
+/** Adds rows that pack into nearly nothing, to each of its {@code tables}. With the parameter {@code seconds}, they go to its loop state, and the loop runs for that long. */
 public final class WideJob implements Job {
     private static final int WIDTH = 32;
     private static final int ROWS_PER_MEBIBYTE = (1 << 20) / (WIDTH * Long.BYTES);
@@ -23,18 +23,24 @@ public final class WideJob implements Job {
 
     @Override
     public void define(Dataflow flow) {
-        boolean endless = flow.parameter("endless", Boolean::parseBoolean).orElse(false);
+        int supersteps = 100 * flow.parameter("seconds", Integer::parseInt).orElse(0);
         List<TableSpec> tables = IntStream.range(
                         0, flow.parameter("tables", Integer::parseInt).orElse(1))
                 .mapToObj(number -> new TableSpec("wide-" + number, WIDTH))
                 .toList();
         tables.forEach(flow::declare);
         Stream<Order> orders = flow.source(Order.class);
-        orders.window().iterate(_ -> new Loop() {
+        orders.window().iterate(context -> new Loop() {
             @Override
             public void entry(Superstep step) {
                 for (Rows batch : step.input()) {
                     long rows = orders.format().read(batch, 0).mebibytes() * ROWS_PER_MEBIBYTE;
+                    if (supersteps > 0) {
+                        Rows held = context.rows("held", WIDTH);
+                        held.reserve((int) rows);
+                        LongStream.range(0, rows).forEach(held::add);
+                        continue;
+                    }
                     for (TableSpec spec : tables) {
                         Table table = step.table(spec);
                         LongStream.range(0, rows).forEach(_ -> table.insert(table.size()));
@@ -45,7 +51,7 @@ public final class WideJob implements Job {
 
             @Override
             public void step(Superstep step) {
-                if (endless) {
+                if (step.number() < supersteps) {
                     LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
                     step.voteToContinue();
                 }
