@@ -4,12 +4,9 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Storage and changes of nodes
 
-- Empty disks that finish their refill make the true disks old. Putting three of those back, on five or more nodes, could strand a ledger that was written meanwhile. One try passed.
-- A store of 0.3.0 has no generation, so it passes for current if it is put back after the upgrade. One such disk was repaired; two were not tried.
 - Seen once: with all three disks of three empty, `blocked_by` says "Not enough non-faulty bookies available", and names no disk.
 - State ledgers pile up with restarts. The voters' catalog, and the totals of kept windows, are in no budget.
 - A retirement for which the others lack memory is not refused.
-- A single node of `3271256` with a damaged entry: the conversion drops it in silence.
 
 ## Closing
 

@@ -1,7 +1,10 @@
 package dev.windlass.cluster;
 
 import dev.windlass.engine.platform.Lineup;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,6 +23,10 @@ public final class KnownNodes {
     private final List<BiConsumer<NodeList, NodeList>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Departure> departure = new CompletableFuture<>();
 
+    /** The last list that each peer has offered from its disk alone. */
+    private final Map<Integer, NodeList> unconfirmedOffers = new HashMap<>();
+
+    private int confirmedVersion;
     private volatile NodeList list;
     private volatile Lineup lineup;
     private volatile Set<Integer> slow = Set.of();
@@ -92,6 +99,33 @@ public final class KnownNodes {
                                     + ". Disable its service. Its data is no longer needed, and must be removed before this machine joins again"));
         }
         notifyAll();
+    }
+
+    /** Like {@link #adopt}, for a list that running voters are known to have stored. */
+    public synchronized void adoptConfirmed(NodeList agreed) {
+        adopt(agreed);
+        if (agreed.equals(list)) {
+            confirmedVersion = agreed.version();
+        }
+    }
+
+    /**
+     * Takes in a list that a peer has only from a disk, which may be of a copy of the cluster that has changed its nodes. Voters that
+     * all start during a change have no better source. So it counts if this node has no past, expects a change, or hears it from many.
+     */
+    public synchronized void considerUnconfirmed(int peer, NodeList offered) {
+        unconfirmedOffers.put(peer, offered);
+        if (!served
+                || (list.isChanging() && offered.version() == list.version() + 1)
+                || Collections.frequency(unconfirmedOffers.values(), offered)
+                        > offered.electorate().voters().size() / 2) {
+            adopt(offered);
+            unconfirmedOffers.clear();
+        }
+    }
+
+    public synchronized boolean isConfirmed(NodeList own) {
+        return own.version() <= confirmedVersion;
     }
 
     /** Tells whether a list has this very process's address for its id. */

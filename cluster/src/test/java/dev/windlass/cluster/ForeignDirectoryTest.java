@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.windlass.cluster.disk.ClusterStamp;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.disk.NodeListFile;
+import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
@@ -21,9 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -40,7 +43,7 @@ class ForeignDirectoryTest {
     private static final String EARLIER = "earlier";
     private static final String LATER = "later";
 
-    private final int firstPort = FreePorts.forNodes(5);
+    private final int firstPort = FreePorts.forNodes(7);
     private final List<Node> running = new ArrayList<>();
     private final Map<String, Integer> lineageChanges = new HashMap<>();
 
@@ -206,6 +209,72 @@ class ForeignDirectoryTest {
         }
         assertThat(renewed.known().list()).isEqualTo(agreed);
         assertThat(renewed.identity().get()).contains(cluster);
+    }
+
+    @Test
+    void theListOfACopyThatHasReplacedAVoterDoesNotSpread() throws Exception {
+        createBoth(5);
+        List<NodeAddress> drilled = new ArrayList<>(config(LATER, 0, 5).nodes());
+        drilled.set(4, config(LATER, 0, 6).nodes().getLast());
+        new NodeListFile(directory(LATER, 2))
+                .write(new NodeList(
+                        config(LATER, 2, 5).known().list().cluster(),
+                        2,
+                        1,
+                        NodeList.first(drilled).entries(),
+                        NodeList.Step.NONE));
+
+        List<Node> nodes = start(LATER, LATER, LATER, LATER, LATER);
+
+        Object first = CompletableFuture.anyOf(
+                        nodes.get(2).config().known().departure(),
+                        nodes.get(4).config().known().departure())
+                .get(60, TimeUnit.SECONDS);
+        assertThat(((Departure) first).reason()).contains("never agreed on its list");
+        for (int id : List.of(0, 1, 3, 4)) {
+            assertHolds(nodes.get(id), LATER);
+            assertThat(nodes.get(id).config().known().list().version()).isZero();
+        }
+    }
+
+    @Test
+    void aVoterWhoseListIsDamagedTakesThatOfTheOtherTwoAtAStartOfAll() throws Exception {
+        createBoth(3);
+        NodeList first = config(LATER, 0, 3).known().list();
+        NodeList changed = new NodeList(first.cluster(), 1, 1, first.entries(), NodeList.Step.NONE);
+        List<Node> before = start(LATER, LATER, LATER);
+        for (Node node : before) {
+            node.platform();
+        }
+        NodeRegister register = before.getFirst().start().get().nodeRegister();
+        while (register.read().version() == 0) {
+            register.replace(first, changed);
+        }
+        stop();
+        new NodeListFile(directory(LATER, 0)).write(changed);
+        new NodeListFile(directory(LATER, 1)).write(changed);
+        Files.writeString(directory(LATER, 2).resolve("nodes"), "damaged bytes");
+
+        Node damaged = start(LATER, LATER, LATER).get(2);
+
+        assertHolds(damaged, LATER);
+        assertThat(damaged.config().known().list()).isEqualTo(changed);
+    }
+
+    @Test
+    void anEmptyNodeDoesNotServeAClusterThatWasStartedWithAnotherList() throws Exception {
+        for (int id = 0; id < 5; id++) {
+            start(LATER, id, 6);
+        }
+        running.getFirst().platform();
+        List<NodeAddress> other = new ArrayList<>(config(LATER, 0, 6).nodes());
+        other.set(4, config(LATER, 0, 7).nodes().getLast());
+
+        Node stray = start(new NodeConfig(5, other, directory("empty", 5), "127.0.0.1"));
+
+        assertThatThrownBy(() -> stray.start().get(8, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        stop(stray);
+        start(LATER, 5, 6).platform();
     }
 
     /** Starts three nodes, and stops them once they have stored the cluster's name and added to its lineage. */

@@ -24,9 +24,6 @@ final class BookieSupervisor implements AutoCloseable {
     private static final Duration HOPELESS_INTERVAL = Duration.ofSeconds(3);
     private static final int FAILURES_BEFORE_SETTING_ASIDE = 3;
 
-    private static final String REFILL_BY_HAND =
-            "If the other node's disk is sound, move this directory away, and the other node will refill it";
-
     private final Peers peers;
     private final Catalog catalog;
     private final LedgerClient client;
@@ -41,6 +38,8 @@ final class BookieSupervisor implements AutoCloseable {
 
     /** How many times in a row the store has failed for a reason other than a full disk. */
     private int failures;
+
+    private long failingSinceNanos;
 
     private record Run(LocalBookie bookie, Repairer repairer, StoreGeneration generation) {}
 
@@ -61,11 +60,10 @@ final class BookieSupervisor implements AutoCloseable {
         } catch (OutOfStepException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
-            if (!space.isFull() && !canSealWithoutThisNode()) {
-                String remedy = peers.copies() == 1 ? SoleCopies.REMEDY : REFILL_BY_HAND;
+            if (!space.isFull() && peers.copies() == 1) {
                 throw new IOException(
                         "The ledgers in %s cannot be opened: %s. %s"
-                                .formatted(directory.store(), e.getMessage(), remedy),
+                                .formatted(directory.store(), e.getMessage(), SoleCopies.REMEDY),
                         e);
             }
             noteFailure(e);
@@ -128,9 +126,10 @@ final class BookieSupervisor implements AutoCloseable {
             stopRun();
             return;
         }
-        if (canSealWithoutThisNode() && !space.isFull() && current.bookie().refusesRepairFor(peers.giveUpAfter())) {
+        if (peers.copies() > 1 && !space.isFull() && current.bookie().refusesRepairFor(peers.giveUpAfter())) {
             LOG.error("A ledger's file in {} cannot be opened, and so cannot be repaired", directory.store());
             failures = FAILURES_BEFORE_SETTING_ASIDE;
+            failingSinceNanos = System.nanoTime() - peers.giveUpAfter().toNanos();
             stopRun();
         } else if (current.repairer().isComplete()) {
             try {
@@ -151,7 +150,7 @@ final class BookieSupervisor implements AutoCloseable {
             waiting.warn("The bookie cannot start again until ZooKeeper answers: " + e.getMessage());
             return;
         }
-        if (failures >= FAILURES_BEFORE_SETTING_ASIDE && canSealWithoutThisNode()) {
+        if (isBeyondUse()) {
             trySettingStoreAside(held.ledgers());
         }
         try {
@@ -169,6 +168,7 @@ final class BookieSupervisor implements AutoCloseable {
      * keeps this store from opening may pass, and may have struck theirs too.
      */
     private void trySettingStoreAside(Set<Long> held) throws InterruptedException {
+        peers.setGivingUpOwnStore(peers.copies() == 2);
         try {
             for (long ledgerId : held) {
                 requireHeldElsewhere(ledgerId);
@@ -178,6 +178,8 @@ final class BookieSupervisor implements AutoCloseable {
             LOG.error("The ledger store is damaged. It is now in {}, until other nodes have refilled it", aside);
         } catch (IOException e) {
             waiting.warn("The damaged ledger store cannot be replaced until other nodes answer: " + e.getMessage());
+        } finally {
+            peers.setGivingUpOwnStore(false);
         }
     }
 
@@ -225,12 +227,20 @@ final class BookieSupervisor implements AutoCloseable {
             waiting.warn("The bookie has stopped until its disk has room: " + failure.getMessage());
             return;
         }
-        failures++;
+        if (failures++ == 0) {
+            failingSinceNanos = System.nanoTime();
+        }
         LOG.error("The bookie in {} has failed: {}", directory.store(), ExceptionUtils.getRootCauseMessage(failure));
     }
 
-    private boolean canSealWithoutThisNode() {
-        return peers.copies() > 2;
+    /** Of two nodes, the other then seals on its word alone, so the failure must have lasted. */
+    private boolean isBeyondUse() {
+        return failures >= FAILURES_BEFORE_SETTING_ASIDE
+                && switch (peers.copies()) {
+                    case 1 -> false;
+                    case 2 -> peers.isLong(Duration.ofNanos(System.nanoTime() - failingSinceNanos));
+                    default -> true;
+                };
     }
 
     /** Read before the bookie starts, so that ledgers which it first meets in this run need no check. */

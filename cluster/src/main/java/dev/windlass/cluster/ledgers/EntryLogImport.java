@@ -20,7 +20,10 @@ import org.slf4j.LoggerFactory;
  * are synced, so the import needs little room and can be interrupted.
  */
 final class EntryLogImport {
-    private static final int ENTRY_START_BYTES = Integer.BYTES + Long.BYTES;
+    private static final int ENTRY_START_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+    /** The next entry of a ledger by its head, with a wrong checksum. */
+    private record Suspect(long position, int length) {}
 
     private EntryLogImport() {}
 
@@ -41,6 +44,7 @@ final class EntryLogImport {
 
     private static void copyEntries(Path path, Set<Long> held, LedgerStore store) throws IOException {
         try (FileWindow file = new FileWindow(path)) {
+            List<Suspect> suspects = new ArrayList<>();
             for (long position = 0; position + ENTRY_START_BYTES <= file.size(); ) {
                 ByteBuf start = file.at(position, ENTRY_START_BYTES);
                 int length = start.getInt(0);
@@ -49,13 +53,35 @@ final class EntryLogImport {
                     ByteBuf entry = file.at(position + Integer.BYTES, length);
                     if (Entries.isIntact(entry)) {
                         store.load(entry);
+                        keepDamaged(suspects, position, file, store);
                         position = end;
                         continue;
+                    }
+                    if (Entries.entryIdOf(entry)
+                            == store.ledger(Entries.ledgerIdOf(entry)).lastEntryBefore(Long.MAX_VALUE) + 1) {
+                        suspects.add(new Suspect(position + Integer.BYTES, length));
                     }
                 }
                 position++;
             }
         }
+    }
+
+    /**
+     * A crash tears only the end of a file, so a bad entry that ends before a sound one was damaged later, and may have been confirmed.
+     * It is kept, so that the bookie does not deny it. A sound copy in a later file takes its place.
+     */
+    private static void keepDamaged(List<Suspect> suspects, long soundFrom, FileWindow file, LedgerStore store)
+            throws IOException {
+        for (Suspect suspect : suspects) {
+            ByteBuf entry = file.at(suspect.position(), suspect.length());
+            long entryId = Entries.entryIdOf(entry);
+            if (suspect.position() + suspect.length() <= soundFrom
+                    && store.ledger(Entries.ledgerIdOf(entry)).lastEntryBefore(entryId + 1) < entryId) {
+                store.load(entry);
+            }
+        }
+        suspects.clear();
     }
 
     private static List<Path> filesIn(Path directory, String suffix) throws IOException {

@@ -150,6 +150,10 @@ final class GuardedBookie extends MinimalBookie {
     }
 
     private CompletableFuture<Boolean> isOpen(StoredLedger ledger) {
+        if (generation.hasForgotten(ledger.id())) {
+            // The disk that this one may stand in for has the ledger's start, and would deny the rest once it is back.
+            return CompletableFuture.completedFuture(false);
+        }
         return catalog.read(ledger.id())
                 .thenCompose(record -> record.getValue().getState() == LedgerMetadata.State.OPEN
                         ? requireSoundCompany(record.getValue()).thenApply(_ -> true)

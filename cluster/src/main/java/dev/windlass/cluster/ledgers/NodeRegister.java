@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.OutOfStepException;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +27,10 @@ public final class NodeRegister {
     private static final String RESTART_TURN = "/restart-turn";
 
     private static final String RESTART_CLOCK = "/restart-clock";
+
+    private static final String NEVER_AGREED =
+            "The voters have never agreed on its list of nodes, so its directory is from a copy of the cluster that has run on,"
+                    + " or their metadata is old. Put back the right directories. To take the voters' list, delete the file 'nodes' in its data directory";
 
     private final KnownNodes known;
     private final CatalogSession session;
@@ -109,9 +114,20 @@ public final class NodeRegister {
     }
 
     static void refresh(ZooKeeper zooKeeper, KnownNodes known) throws KeeperException, InterruptedException {
+        NodeList own = known.list();
         Stat stat = zooKeeper.exists(Catalog.NODES, false);
-        if (stat != null && stat.getVersion() > known.list().version()) {
-            known.adopt(NodeList.FORMAT.decode(zooKeeper.getData(Catalog.NODES, false, null)));
+        if (stat == null || (stat.getVersion() <= own.version() && known.isConfirmed(own))) {
+            return;
+        }
+        if (stat.getVersion() < own.version()) {
+            Catalog.awaitQuorum(zooKeeper);
+        }
+        byte[] stored = zooKeeper.getData(Catalog.NODES, false, stat);
+        if (stat.getVersion() > own.version()
+                || (stat.getVersion() == own.version() && own.equals(NodeList.FORMAT.decode(stored)))) {
+            known.adoptConfirmed(NodeList.FORMAT.decode(stored));
+        } else {
+            known.depart(new OutOfStepException(NEVER_AGREED).departure());
         }
     }
 

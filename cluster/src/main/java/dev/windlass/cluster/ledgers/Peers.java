@@ -40,6 +40,7 @@ final class Peers {
     private final Map<Integer, Long> failedAtNanos = new HashMap<>();
     private final Map<Integer, Long> droppedAtNanos = new HashMap<>();
     private Set<Integer> slow = Set.of();
+    private volatile boolean givingUpOwnStore;
 
     Peers(NodeConfig config, Duration giveUpAfter, LongSupplier clockNanos) {
         this.config = config;
@@ -158,6 +159,15 @@ final class Peers {
 
     Duration giveUpAfter() {
         return giveUpAfter;
+    }
+
+    /** Notes that this node's store is about to be replaced by an empty one, so that it will never answer for what it held. */
+    void setGivingUpOwnStore(boolean givingUp) {
+        givingUpOwnStore = givingUp;
+    }
+
+    boolean isGivingUpStoreOf(int node) {
+        return givingUpOwnStore && node == self();
     }
 
     Set<Integer> retiring() {

@@ -106,7 +106,7 @@ final class Sealer {
                 surveys.add(Survey.begin(bookies, nodes, ledgerId, end + surveys.size()));
             }
             Survey survey = surveys.remove();
-            Optional<Found> found = decide(ledgerId, survey);
+            Optional<Found> found = decide(ledgerId, survey, tip.isEmpty() && end > 0);
             if (found.isEmpty()) {
                 break;
             }
@@ -145,12 +145,20 @@ final class Sealer {
         return answers.containsValue(Answer.PENDING) && !answers.containsValue(Answer.DENIES);
     }
 
-    /** Returns an entry that is to be kept, or nothing if the ledger ends before it. */
-    private Optional<Found> decide(long ledgerId, Survey survey) throws IOException, InterruptedException {
+    /**
+     * Returns an entry that is to be kept, or nothing if the ledger ends before it.
+     *
+     * @param blank whether the ledger has entries, and yet no copy has shown its last one
+     */
+    private Optional<Found> decide(long ledgerId, Survey survey, boolean blank)
+            throws IOException, InterruptedException {
         while (true) {
             Map<Integer, Answer> answers = survey.answers();
             List<Vote> votes = answers.entrySet().stream()
                     .flatMap(copy -> voteOf(copy.getKey(), ledgerId, copy.getValue(), survey.age()).stream())
+                    // Disks that have nothing of the ledger may have been away, while stand-ins took it. So the last
+                    // copy is waited for.
+                    .map(vote -> blank && vote == Vote.LONG_SILENT ? Vote.SILENT : vote)
                     .toList();
             boolean allIn = !answers.containsValue(Answer.PENDING);
             if (answers.containsValue(Answer.HOLDS)) {
@@ -200,6 +208,9 @@ final class Sealer {
     }
 
     private Vote silent(int node, boolean forLong) {
+        if (peers.isGivingUpStoreOf(node)) {
+            return Vote.GONE;
+        }
         if (!forLong) {
             return Vote.SILENT;
         }

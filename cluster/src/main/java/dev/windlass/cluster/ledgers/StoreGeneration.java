@@ -26,10 +26,12 @@ import java.util.concurrent.CompletableFuture;
  * <pre>
  * generation.MARK   twice the number, and one more while the catalog's may have been raised already
  * forgotten-NUMBER  the ids of the ledgers that the store should have had when it was found to be behind that number
+ * node-ID           whose store it is. Releases before 0.4.0 wrote none of these files
  * </pre>
  */
 final class StoreGeneration {
     private static final String FORGOTTEN = "forgotten-";
+    private static final String OWNER = "node-";
 
     private final int node;
     private final Path store;
@@ -49,11 +51,19 @@ final class StoreGeneration {
         DurableFiles.createDirectories(store);
         mark = new Mark(store, "generation");
         mark.load();
+        boolean hasHadMark = requireOwnStore();
         requireNotAheadOf(number);
-        // Earlier releases left no mark, and the operator deletes one to have a store taken as it is.
+        if (!mark.exists() && !hasHadMark && directory.hasEntries()) {
+            // An earlier release left it, when every generation was 0.
+            setMark(0);
+        }
+        // The operator deletes the mark to have a store taken as it is.
         behind = mark.exists()
                 ? (mark.get() + 1) / 2 < number || Files.exists(listOfForgotten())
                 : !expected.ledgers().isEmpty() && !directory.hasEntries();
+        if (mark.exists()) {
+            noteOwner();
+        }
         if (behind && config.known().list().size() == 1) {
             throw new OutOfStepException(whyAloneAndBehind());
         }
@@ -64,6 +74,7 @@ final class StoreGeneration {
         }
         if (!mark.exists()) {
             setMark(behind ? 0 : 2 * number);
+            noteOwner();
         }
     }
 
@@ -119,6 +130,30 @@ final class StoreGeneration {
     private void setMark(long value) throws IOException {
         mark.set(value);
         DurableFiles.sync(store);
+    }
+
+    /** Returns whether the store names its node. Another node's would deny this one's entries. */
+    private boolean requireOwnStore() throws IOException {
+        List<String> owners = DurableFiles.list(store).stream()
+                .map(file -> file.getFileName().toString())
+                .filter(name -> name.matches(OWNER + "\\d+"))
+                .toList();
+        for (String owner : owners) {
+            if (!owner.equals(OWNER + node)) {
+                throw new OutOfStepException(
+                        "The ledgers in %s are those of node %s. Nothing has been deleted. Give this node its own ledgers/, or an empty one"
+                                .formatted(store, owner.substring(OWNER.length())));
+            }
+        }
+        return !owners.isEmpty();
+    }
+
+    private void noteOwner() throws IOException {
+        Path name = store.resolve(OWNER + node);
+        if (Files.notExists(name)) {
+            Files.createFile(name);
+            DurableFiles.sync(store);
+        }
     }
 
     private void requireNotAheadOf(long inCatalog) throws OutOfStepException {

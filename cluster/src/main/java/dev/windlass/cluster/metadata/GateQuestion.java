@@ -12,7 +12,7 @@ sealed interface GateQuestion {
 
     record AskHistory(Voter from) implements GateQuestion {}
 
-    record ExchangeLists(@Nullable NodeList list) implements GateQuestion {}
+    record ExchangeLists(@Nullable NodeList list, boolean unconfirmed) implements GateQuestion {}
 
     record Restart() implements GateQuestion {}
 

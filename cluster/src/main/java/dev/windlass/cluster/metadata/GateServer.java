@@ -106,8 +106,7 @@ final class GateServer implements Closeable {
                     GateProtocol.writeFiles(out, history.parts());
                 }
             }
-            case GateQuestion.ExchangeLists lists ->
-                PeerCalls.answerLists(lists, caller.cluster(), out, config.known());
+            case GateQuestion.ExchangeLists lists -> PeerCalls.answerLists(lists, caller, out, config.known());
             case GateQuestion.Restart _ -> PeerCalls.answerRestart(out, config.known());
         }
         out.flush();

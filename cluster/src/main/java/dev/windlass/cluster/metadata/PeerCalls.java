@@ -1,6 +1,7 @@
 package dev.windlass.cluster.metadata;
 
 import dev.windlass.cluster.Departure;
+import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
@@ -8,7 +9,7 @@ import dev.windlass.cluster.NodeList;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Both ends of the conversations on the gate's port that any two nodes may have. They need no quorum. */
@@ -20,22 +21,26 @@ public final class PeerCalls {
     /**
      * What a peer says of itself.
      *
-     * @param cluster its identity, if it has one
      * @param list its list of nodes, unless it knows only the one that it was started with
+     * @param unconfirmed whether it has that list from a disk, and not from running voters
      */
-    public record Introduction(Optional<UUID> cluster, Optional<NodeList> list, boolean waitingToJoin) {
+    public record Introduction(Greeting peer, Optional<NodeList> list, boolean unconfirmed, boolean waitingToJoin) {
         /** A node that takes a cluster's list belongs to that cluster, or it could pass the list on to another. */
         public void adoptList(KnownNodes known) throws IOException {
             if (list.isPresent()) {
-                if (cluster.isPresent()) {
-                    known.identity().bind(cluster.get(), "A list of nodes");
+                if (peer.cluster().isPresent()) {
+                    known.identity().bind(peer.cluster().get(), "A list of nodes");
                 }
-                known.adopt(list.get());
+                if (unconfirmed) {
+                    known.considerUnconfirmed(peer.sender(), list.get());
+                } else {
+                    known.adoptConfirmed(list.get());
+                }
             }
         }
     }
 
-    private record Reply(@Nullable NodeList list, boolean waitingToJoin) {}
+    private record Reply(@Nullable NodeList list, boolean waitingToJoin, boolean unconfirmed) {}
 
     private record Restarting() {}
 
@@ -43,17 +48,24 @@ public final class PeerCalls {
 
     /** Tells a peer of this node's list, and hears its own. */
     public static Introduction exchangeLists(NodeConfig config, int peer, NodeAddress address) throws IOException {
-        var question = new GateQuestion.ExchangeLists(agreedList(config.known()));
+        NodeList own = config.known().list();
+        var question =
+                new GateQuestion.ExchangeLists(unlessFirst(own), !config.known().isConfirmed(own));
         try (GateCall call = new GateCall(config, peer, address, question, TIMEOUT_MILLIS)) {
             Reply reply = call.read(INTRODUCTION);
-            return new Introduction(call.cluster(), Optional.ofNullable(reply.list()), reply.waitingToJoin());
+            return new Introduction(
+                    call.greeting(), Optional.ofNullable(reply.list()), reply.unconfirmed(), reply.waitingToJoin());
         }
     }
 
-    /** Has a node end its process, to be started again by its supervisor. */
-    public static void restart(NodeConfig config, int node) throws IOException {
+    /**
+     * Has a node end its process, to be started again by its supervisor. A pause of this process cannot delay the order, since
+     * {@code stillWanted} is asked once the node is waiting for it, and the node waits only for a moment.
+     */
+    public static void restart(NodeConfig config, int node, BooleanSupplier stillWanted) throws IOException {
         NodeAddress address = config.known().list().addressOf(node);
-        try (GateCall call = new GateCall(config, node, address, new GateQuestion.Restart(), TIMEOUT_MILLIS)) {
+        try (GateCall call =
+                new GateCall(config, node, address, new GateQuestion.Restart(), TIMEOUT_MILLIS, stillWanted)) {
             call.read(RESTARTING);
         }
     }
@@ -61,13 +73,14 @@ public final class PeerCalls {
     /** A caller may have the wrong address, so only a list of this node's own cluster is taken from it. A node that has joined by a
      * step, and has lost its list since, knows that cluster only by its own place in it. */
     static void answerLists(
-            GateQuestion.ExchangeLists question, Optional<UUID> cluster, DataOutputStream out, KnownNodes known)
+            GateQuestion.ExchangeLists question, Greeting caller, DataOutputStream out, KnownNodes known)
             throws IOException {
         Optional<NodeList> offered = Optional.ofNullable(question.list())
                 .filter(list -> list.cluster() == known.list().cluster()
-                        || (known.list().version() == 0 && cluster.isPresent() && known.isListed(list)));
-        new Introduction(cluster, offered, false).adoptList(known);
-        INTRODUCTION.write(out, new Reply(agreedList(known), known.isWaitingToJoin()));
+                        || (known.list().version() == 0 && caller.cluster().isPresent() && known.isListed(list)));
+        new Introduction(caller, offered, question.unconfirmed(), false).adoptList(known);
+        NodeList own = known.list();
+        INTRODUCTION.write(out, new Reply(unlessFirst(own), known.isWaitingToJoin(), !known.isConfirmed(own)));
     }
 
     static void answerRestart(DataOutputStream out, KnownNodes known) throws IOException {
@@ -75,8 +88,7 @@ public final class PeerCalls {
         RESTARTING.write(out, new Restarting());
     }
 
-    private static @Nullable NodeList agreedList(KnownNodes known) {
-        NodeList list = known.list();
+    private static @Nullable NodeList unlessFirst(NodeList list) {
         return list.version() == 0 ? null : list;
     }
 }

@@ -65,7 +65,9 @@ public final class ListFollower implements AutoCloseable {
     public void catchUp() throws InterruptedException {
         while (true) {
             try {
-                register.read();
+                if (register.read().version() == 0 && !config.isVoter()) {
+                    requireSameFirstList();
+                }
                 return;
             } catch (IOException e) {
                 complaints.info("Node " + config.id() + " waits to read the list of nodes: " + e.getMessage());
@@ -77,6 +79,18 @@ public final class ListFollower implements AutoCloseable {
     @Override
     public void close() {
         thread.interrupt();
+    }
+
+    /** The metadata does not hold the first list. Voters compare theirs at the boot gate, and any other node asks one of them. */
+    private void requireSameFirstList() throws IOException {
+        int voter = ThreadLocalRandom.current().nextInt(config.voters().size());
+        try {
+            PeerCalls.exchangeLists(config, voter, config.voters().get(voter))
+                    .peer()
+                    .requireSameList(config);
+        } catch (IOException e) {
+            throw new IOException("node " + voter + " has not confirmed it: " + e.getMessage(), e);
+        }
     }
 
     private void follow() {

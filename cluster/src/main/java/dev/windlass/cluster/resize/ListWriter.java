@@ -21,7 +21,7 @@ record ListWriter(NodeConfig config, NodeRegister register) {
         if (!register.replace(before, after)) {
             return false;
         }
-        config.known().adopt(after);
+        config.known().adoptConfirmed(after);
         try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
             IntStream.range(0, after.size()).forEach(node -> {
                 callers.execute(() -> tell(node, after.addressOf(node)));

@@ -72,6 +72,7 @@ public final class Resizer {
     /** Has a node end its process, provided that the cluster is fully replicated. */
     public Outlook restart(int id) throws InterruptedException {
         requireFitToRestart(id);
+        long startNanos = System.nanoTime();
         try {
             if (!register.takeRestartTurn(RESTART_TURN)) {
                 throw EngineException.unavailable("A restart must wait for the one that has just been asked for");
@@ -83,7 +84,7 @@ public final class Resizer {
         Outlook before = requireFitToRestart(id);
         Requester.requireCurrentWaiting();
         try {
-            PeerCalls.restart(config, id);
+            PeerCalls.restart(config, id, () -> System.nanoTime() - startNanos < RESTART_TURN.toNanos() / 2);
         } catch (IOException e) {
             throw EngineException.unavailable("Node " + id + " did not answer: " + e.getMessage());
         }

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -195,6 +197,127 @@ class ForgetfulDisksTest {
             List<Path> files = cluster.files(0);
             assertThatThrownBy(() -> cluster.open(0).close()).hasMessageContaining("metadata is older");
             assertThat(cluster.files(0)).isEqualTo(files);
+        }
+    }
+
+    @Test
+    void twoStoresFromBeforeTheUpgradeDoNotPassForCurrent() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            long ledgerId = write(cluster.node(2), 9).id();
+            cluster.awaitGenerationAbove(0, 0);
+            cluster.awaitGenerationAbove(1, 0);
+            cluster.stop(0, 1, 2);
+            for (int node : List.of(0, 1)) {
+                cluster.shorten(node, ledgerId, 0.3);
+                for (Path file : cluster.files(node)) {
+                    if (file.getFileName().toString().matches("(generation|node).*")) {
+                        Files.delete(file);
+                    }
+                }
+            }
+
+            cluster.start(0, 1);
+            Thread.sleep(1_000);
+            assertThatThrownBy(cluster.node(0).seal(ledgerId)::join)
+                    .hasMessageContaining("node 1 has an empty or old disk");
+
+            cluster.start(2);
+            assertHolds(cluster.awaitSeal(0, ledgerId), 9);
+        }
+    }
+
+    @Test
+    void disksThatComeBackDoNotCutShortALedgerThatMovedToTheirStandIns() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 5).startAll()) {
+            cluster.node(0).avoidSlow(Set.of(3, 4));
+            Ledgers.Writer writer = write(cluster.node(0), 10);
+
+            cluster.node(0).avoidSlow(Set.of(1, 2));
+            TestCluster.await(
+                    "the ledger has moved",
+                    () -> Set.copyOf(cluster.holders(append(writer, 1).id())).equals(Set.of(0, 3, 4)));
+            int entries = append(writer, 10).size();
+            cluster.stop(0, 3, 4);
+            // A stand-in leaves the generation alone until it is refilled, so the disks that come back pass for
+            // current.
+            for (int node : List.of(3, 4)) {
+                for (Path file : cluster.files(node)) {
+                    if (file.toString().endsWith(".journal") || file.equals(cluster.fileOf(node, writer.id()))) {
+                        Files.delete(file);
+                    }
+                }
+            }
+
+            cluster.start(3, 4);
+            Thread.sleep(1_000);
+            assertThatThrownBy(cluster.node(3).seal(writer.id())::join).hasMessageContaining("node 0 does not answer");
+
+            cluster.start(0);
+            assertHolds(cluster.awaitSeal(3, writer.id()), entries);
+        }
+    }
+
+    @Test
+    void aLedgerOnStandInsThatWereRefilledWaitsForOneOfThem() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            long earlier = cluster.writeAndClose(10);
+            for (int node = 0; node < 3; node++) {
+                cluster.stop(node);
+                cluster.backUp(node);
+                cluster.wipe(node);
+                cluster.start(node);
+                cluster.awaitComplete();
+            }
+            long later = write(cluster.node(0), 10).id();
+            cluster.stop(0, 1, 2);
+            AutoCloseable standIn = cluster.unmount(2);
+            for (int node = 0; node < 3; node++) {
+                cluster.rollBack(node);
+            }
+
+            cluster.startAll();
+            assertThatThrownBy(cluster.node(0).seal(later)::join).hasMessageContaining("Put back the disks");
+            cluster.stop(2);
+            standIn.close();
+            cluster.start(2);
+
+            cluster.awaitComplete();
+            cluster.stopAllBut(0);
+            assertHolds(cluster.node(0).seal(earlier).join(), 10);
+            assertHolds(cluster.node(0).seal(later).join(), 10);
+        }
+    }
+
+    @Test
+    void ledgersThatWereSwappedBetweenTwoNodesAreRefused() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            cluster.stop(0, 1);
+            cluster.wipe(0);
+            Files.move(cluster.dataDir(1), cluster.dataDir(0));
+
+            assertThatThrownBy(() -> cluster.open(0).close()).hasMessageContaining("are those of node 1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneOfTwoNodesReplacesAStoreOrAFileThatNeverOpens(boolean wholeStore) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 2).startAll()) {
+            long closed = cluster.writeAndClose(10);
+            long open = write(cluster.node(0), 10).id();
+            cluster.stop(1);
+            if (wholeStore) {
+                Files.createDirectory(cluster.dataDir(1).resolve("ledgers/store-2/99.journal"));
+            } else {
+                var _ = cluster.makeUnreadable(cluster.fileOf(1, closed));
+            }
+
+            cluster.start(1);
+            cluster.awaitComplete();
+
+            cluster.stop(0);
+            assertHolds(cluster.node(1).seal(closed).join(), 10);
+            assertHolds(cluster.node(1).seal(open).join(), 10);
         }
     }
 }

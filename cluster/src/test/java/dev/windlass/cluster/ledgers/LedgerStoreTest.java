@@ -309,6 +309,29 @@ class LedgerStoreTest {
         }
     }
 
+    @Test
+    void anImportDoesNotDenyALastEntryThatWasDamagedAfterItWasWritten(@TempDir Path oldStore) throws Exception {
+        ByteBuf damaged = stored(LEDGER, 1, SMALL);
+        damaged.setByte(40, damaged.getByte(40) ^ 1);
+        ByteBuf torn = stored(7, 1, SMALL).setZero(40, 8);
+        ByteBuf bytes = Unpooled.buffer();
+        for (ByteBuf entry : List.of(stored(LEDGER, 0, SMALL), damaged, stored(7, 0, SMALL), torn)) {
+            bytes.writeInt(entry.readableBytes()).writeBytes(entry);
+        }
+        Files.write(
+                Files.createDirectories(oldStore.resolve("journal/current")).resolve("1.txn"),
+                ByteBufUtil.getBytes(bytes));
+
+        try (LedgerStore store = open()) {
+            EntryLogImport.run(oldStore, Set.of(LEDGER, 7L), store);
+        }
+
+        try (LedgerStore store = open()) {
+            assertThatThrownBy(() -> store.read(LEDGER, 1)).isInstanceOf(DamagedEntryException.class);
+            assertThat(store.lastEntryBefore(7, Long.MAX_VALUE)).isZero();
+        }
+    }
+
     private static void writeUntilFailure(
             LedgerStore store, SplittableRandom random, List<Sent> sent, Set<Sent> confirmed, Set<Long> fenced)
             throws IOException, InterruptedException {
