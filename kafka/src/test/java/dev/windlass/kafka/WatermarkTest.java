@@ -192,7 +192,7 @@ class WatermarkTest {
     @Test
     void aTrickleOfLinksDoesNotLeaveItsPartitionIdle() {
         for (int look = 1; look < 10; look++) {
-            assertThat(after(1, busy(10 * look, 5, 10 * look), lagging(1, 55))).isZero();
+            assertThat(after(1, busy(10L * look, 5, 10L * look), lagging(1, 55))).isZero();
         }
     }
 
