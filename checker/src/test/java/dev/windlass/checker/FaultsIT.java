@@ -47,6 +47,7 @@ class FaultsIT {
                 "--port=" + FreePorts.forNodes(6),
                 "--window=2s",
                 "--rate=1000",
+                "--max-late-share=0",
                 "--min-windows=10"));
         arguments.addAll(List.of(options));
 

@@ -24,12 +24,10 @@ final class Outages {
     /** The default for how long a window waits for a lagging Kafka partition. */
     private static final long MAX_HOLD_US = 300_000_000;
 
-    /** A request may take this long with nothing wrong, so one that is sent this shortly before its window is due may miss it. */
+    /** A request may take this long with nothing wrong, so whatever is queued behind it has not been delayed. */
     private static final long ORDINARY_CALL_US = 500_000;
 
-    /** A call that took longer has met a fault or a refusal, and is owed its window if its first byte could arrive in time. */
-    private static final long DELAYED_CALL_US = 1_000_000;
-
+    /** A request counts from its first byte, which has to reach the node. */
     private static final long FIRST_BYTE_US = 50_000;
 
     /** The cluster waits this long from a window's end, outages apart, so as to publish it within 90 s. */
@@ -81,8 +79,7 @@ final class Outages {
     private boolean waitedPast(long dueUs, long madeUs, Call call) {
         long earliestDueUs = dueUs - clockErrorUs;
         long sentUs = delayedUntilUs(madeUs) > madeUs ? madeUs : call.startUs();
-        long marginUs = call.endUs() - call.startUs() > DELAYED_CALL_US ? FIRST_BYTE_US : ORDINARY_CALL_US;
-        if (sentUs >= earliestDueUs - marginUs || call.endUs() <= earliestDueUs) {
+        if (sentUs >= earliestDueUs - FIRST_BYTE_US || call.endUs() <= earliestDueUs) {
             return false;
         }
         long endUs = dueUs - run.traffic().graceMs() * 1000;

@@ -27,7 +27,7 @@ class OutagesTest {
             stuck in a paused node,               64000, 64000,  70000, false, true
             sent at the last moment,              64900, 64900,  70000, false, true
             sent too late to arrive,              64990, 64990,  70000, false, false
-            sent as late and not delayed,         64900, 64900,  65100, false, false
+            sent as late and not delayed,         64900, 64900,  65100, false, true
             sent after it was due,                65100, 65100,  70000, false, false
             queued behind a stuck one,            64000, 69000,  69100, true,  true
             kept back by its client,              64000, 69000,  69100, false, false

@@ -371,7 +371,7 @@ class VerifierTest {
         "KAFKA_WALL,0,20000,false",
         "KAFKA_WALL,-1,300000,false",
         "WALL,-400,6000,true",
-        "WALL,-400,100,false",
+        "WALL,-400,100,true",
         "WALL,0,6000,false"
     })
     void catchesOneBatchMadeLate(Clock clock, long writtenAfterDueMs, long answeredAfterDueMs, boolean caught) {
