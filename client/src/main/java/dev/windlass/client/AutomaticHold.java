@@ -58,6 +58,7 @@ final class AutomaticHold implements AutoCloseable {
     private volatile @Nullable Hold hold;
     private volatile boolean closed;
     private long delayedAtNanos;
+    private long keptFrom;
 
     AutomaticHold(WindlassClient client, ClientOptions options) {
         this.client = client;
@@ -145,9 +146,19 @@ final class AutomaticHold implements AutoCloseable {
             return;
         }
         recent.forEach(sending -> sending.firstTimeFrom(openFrom).ifPresent(time -> sending.heldTime = time));
-        Hold kept = hold == null ? new Hold(client, "sender-" + UUID.randomUUID(), TTL) : hold;
+        keepFrom(cluster.startOf(cluster.windowOf(oldest)));
+    }
+
+    /** A hold never moves back, so an earlier time takes a new one. The old one ends only once that is in force. */
+    private void keepFrom(long time) {
+        Hold old = hold;
+        Hold kept = old == null || time < keptFrom ? new Hold(client, "sender-" + UUID.randomUUID(), TTL) : old;
         hold = kept;
-        kept.keepFrom(cluster.startOf(cluster.windowOf(oldest)));
+        keptFrom = time;
+        kept.keepFrom(time);
+        if (old != null && !kept.equals(old)) {
+            old.release();
+        }
     }
 
     private synchronized boolean anyIsDelayed() {

@@ -2,17 +2,14 @@ package dev.windlass.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
-import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -20,6 +17,10 @@ import java.util.stream.LongStream;
 final class BatchTimes {
     private static final int FIELDS_OF_LINK = 3;
     private static final int TIME_OF_LINK = 2;
+
+    /** As for the cluster, text after a closing quote spoils no other row. A CSV library would stop there. */
+    private static final Pattern CSV_FIELD =
+            Pattern.compile("(?:\"(?<quoted>(?:[^\"]++|\"\")*+)\"[^,\r\n]*+|(?<plain>[^,\r\n]*+))(?<end>[,\r\n]|\\z)");
 
     private BatchTimes() {}
 
@@ -32,7 +33,7 @@ final class BatchTimes {
                         .lines()
                         .mapToLong(
                                 line -> Json.MAPPER.readTree(line).path("time").asLong());
-            default -> ofCsv(body);
+            default -> ofCsv(body, batch.target().startsWith("/v1/records"));
         };
     }
 
@@ -42,27 +43,21 @@ final class BatchTimes {
                 .mapToLong(link -> fields.get(link * FIELDS_OF_LINK + TIME_OF_LINK));
     }
 
-    private static LongStream ofCsv(byte[] body) {
-        List<List<String>> rows;
-        try {
-            rows = CsvReader.builder()
-                    .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                    .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                    .ofCsvRecord(new String(body, UTF_8))
-                    .stream()
-                    .map(CsvRecord::getFields)
-                    .toList();
-        } catch (CsvParseException _) {
-            return LongStream.empty();
+    private static LongStream ofCsv(byte[] body, boolean areRecords) {
+        LongStream.Builder times = LongStream.builder();
+        int timeColumn = areRecords ? -1 : TIME_OF_LINK;
+        int column = 0;
+        Matcher field = CSV_FIELD.matcher(new String(body, UTF_8).replaceFirst("^\uFEFF", ""));
+        while (field.find()) {
+            String text = Objects.requireNonNullElse(field.group("quoted"), field.group("plain"));
+            if (column == timeColumn) {
+                parse(text).forEach(times);
+            } else if (timeColumn < 0 && text.equals("time")) {
+                timeColumn = column;
+            }
+            column = field.group("end").equals(",") ? column + 1 : 0;
         }
-        List<String> header = rows.isEmpty() ? List.of() : rows.getFirst();
-        boolean isLink =
-                header.size() > TIME_OF_LINK && parse(header.get(TIME_OF_LINK)).count() > 0;
-        int column = IntStream.range(0, isLink ? 0 : header.size())
-                .filter(index -> header.get(index).strip().equalsIgnoreCase("time"))
-                .findFirst()
-                .orElse(TIME_OF_LINK);
-        return rows.stream().filter(row -> row.size() > column).flatMapToLong(row -> parse(row.get(column)));
+        return times.build();
     }
 
     private static LongStream parse(String text) {

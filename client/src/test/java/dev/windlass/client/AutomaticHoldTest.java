@@ -3,11 +3,14 @@ package dev.windlass.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -25,6 +28,7 @@ class AutomaticHoldTest {
     private static final ClientOptions QUICK = ClientOptions.defaults().withAttemptTimeout(Duration.ofSeconds(1));
 
     private final BlockingQueue<String> holdCalls = new LinkedBlockingQueue<>();
+    private final Map<String, Long> holds = new ConcurrentHashMap<>();
     private volatile boolean full = true;
     private volatile boolean hasRoomForHeldWindow;
 
@@ -42,15 +46,25 @@ class AutomaticHoldTest {
                 .serve("/v1/holds", exchange -> {
                     holdCalls.add(exchange.getRequestMethod() + " "
                             + exchange.getRequestURI().getQuery());
+                    if (exchange.getRequestMethod().equals("POST")) {
+                        long time = Long.parseLong(
+                                exchange.getRequestURI().getQuery().split("[=&]", -1)[1]);
+                        holds.merge(exchange.getRequestURI().getPath(), time, Math::max);
+                    } else {
+                        holds.remove(exchange.getRequestURI().getPath());
+                    }
                     FakeNode.answer(exchange, 200, "{}");
                 })
-                .serve("/v1/links", exchange -> {
-                    exchange.getRequestBody().readAllBytes();
-                    boolean holds = "8200".equals(exchange.getRequestHeaders().getFirst("Windlass-Holding"));
-                    boolean fits = !full || (holds && hasRoomForHeldWindow);
-                    FakeNode.answer(exchange, fits ? 200 : 429, "{\"accepted\": 2, \"rejected\": []}");
-                });
+                .serve("/v1/links", this::takeBatch)
+                .serve("/v1/records", this::takeBatch);
         client = new WindlassClient(List.of(node.url()), QUICK);
+    }
+
+    private void takeBatch(HttpExchange exchange) throws IOException {
+        exchange.getRequestBody().readAllBytes();
+        boolean holds = "8200".equals(exchange.getRequestHeaders().getFirst("Windlass-Holding"));
+        boolean fits = !full || (holds && hasRoomForHeldWindow);
+        FakeNode.answer(exchange, fits ? 200 : 429, "{\"accepted\": 2, \"rejected\": []}");
     }
 
     static Stream<Batch> encodings() {
@@ -58,7 +72,8 @@ class AutomaticHoldTest {
                 Batch.of("k", LINKS),
                 Batch.compact("k", LINKS),
                 Batch.ofIntegers("k", new long[] {1, 2, 9_500, 1, 2, 8_200, 1, 2, 5}),
-                Batch.ofCsv("k", "time,src,dst\n1970-01-01T00:00:08.2Z,a,b\nsoon,a\n5,a,b,c".getBytes(UTF_8)));
+                Batch.ofCsv("k", "src,dst,time\na,b,1970-01-01T00:00:08.2Z\na,b,soon\na\na,b,5,c".getBytes(UTF_8)),
+                Batch.ofCsv("k", "\"a\"b,c,9500\na,b,8200".getBytes(UTF_8)));
     }
 
     @ParameterizedTest
@@ -78,6 +93,27 @@ class AutomaticHoldTest {
         hasRoomForHeldWindow = true;
 
         assertThat(client.send(Batch.of("k", LINKS)).accepted()).isEqualTo(2);
+    }
+
+    @Test
+    void aJobsRecordsAreHeld() {
+        hasRoomForHeldWindow = true;
+        byte[] records = "\uFEFFtime,Time,amount\n8200,9500,9500".getBytes(UTF_8);
+
+        assertThat(client.job().send("k", records, null).accepted()).isEqualTo(2);
+    }
+
+    @Test
+    void aLaterBatchForAnEarlierWindowIsHeldToo() throws InterruptedException {
+        CompletableFuture<Verdict> first = sendAside(Batch.of("first", List.of(new Link("1", "2", 20_100))));
+        holdCalls.take();
+        CompletableFuture<Verdict> second = sendAside(Batch.of("second", LINKS));
+
+        while (!List.copyOf(holds.values()).equals(List.of(8_000L))) {
+            holdCalls.take();
+        }
+        full = false;
+        CompletableFuture.allOf(first, second).join();
     }
 
     @Test

@@ -133,7 +133,7 @@ final class FrontDesk {
         limit.require("hold", request.time(), coordinator.get());
         Holds.Hold hold = new Holds.Hold(request.name(), settings.windowOf(request.time()), request.ttlMillis());
         Request.Done done = changeHolds(request.name(), request.basis(), holds -> holds.with(hold));
-        coordinator.get().readControl().holds().requireHas(hold.name());
+        coordinator.get().readControl().holds().requireHas(hold);
         return done;
     }
 

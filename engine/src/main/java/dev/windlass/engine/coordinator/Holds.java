@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -12,12 +13,21 @@ record Holds(List<Hold> all) {
 
     private static final int MAX_HOLDS = 100;
 
+    /** No client can choose this name. */
+    private static final String POOL = "of further senders";
+
+    private static final long LONGEST_POOLED_MILLIS = 30_000;
+
     /**
      * Keeps {@code firstOpen} and all later windows open.
      *
      * @param leftMillis runs down only while there is a coordinator, with which the client could have renewed it
      */
-    record Hold(String name, long firstOpen, long leftMillis) {}
+    record Hold(String name, long firstOpen, long leftMillis) {
+        private boolean isPooled() {
+            return name.equals(POOL);
+        }
+    }
 
     /** Returns the hold that keeps the most windows open. */
     Optional<Hold> earliest() {
@@ -30,24 +40,49 @@ record Holds(List<Hold> all) {
     }
 
     /** Throws if {@link #with} has found no room for a hold. */
-    void requireHas(String name) {
-        if (find(name).isEmpty()) {
+    void requireHas(Hold hold) {
+        if (find(hold.name()).isEmpty() && !mayBePooled(hold)) {
             throw new EngineException(
                     EngineException.Reason.OVERLOADED,
-                    "There are " + MAX_HOLDS + " holds already. Release one, or wait until one expires");
+                    "There are " + MAX_HOLDS + " holds already. Release one, or ask for a ttl of "
+                            + LONGEST_POOLED_MILLIS / 1_000 + "s at most");
         }
     }
 
     /** Adds or renews a hold if there is room. It never moves back, so clients may share one and calls may be delayed. */
     Holds with(Hold wanted) {
-        if (all.size() >= MAX_HOLDS && find(wanted.name()).isEmpty()) {
-            return this;
+        if (find(wanted.name()).isEmpty() && named().count() >= MAX_HOLDS) {
+            return mayBePooled(wanted) ? withPooled(wanted) : this;
         }
         long firstOpen = Math.max(
                 wanted.firstOpen(), find(wanted.name()).map(Hold::firstOpen).orElse(Long.MIN_VALUE));
         Hold renewed = new Hold(wanted.name(), firstOpen, wanted.leftMillis());
         Stream<Hold> others = all.stream().filter(hold -> !hold.name().equals(wanted.name()));
         return new Holds(Stream.concat(others, Stream.of(renewed)).toList());
+    }
+
+    /** Keeps a hold without its name, so that it ends only by expiring. Any number of senders then need few entries. */
+    private Holds withPooled(Hold wanted) {
+        List<Hold> pooled = new ArrayList<>();
+        Stream.concat(all.stream().filter(Hold::isPooled), Stream.of(wanted))
+                .sorted(Comparator.comparingLong(Hold::firstOpen).thenComparingLong(hold -> -hold.leftMillis()))
+                .forEachOrdered(hold -> {
+                    if (pooled.isEmpty() || hold.leftMillis() > pooled.getLast().leftMillis()) {
+                        long firstOpen = pooled.size() < MAX_HOLDS
+                                ? hold.firstOpen()
+                                : pooled.removeLast().firstOpen();
+                        pooled.add(new Hold(POOL, firstOpen, hold.leftMillis()));
+                    }
+                });
+        return new Holds(Stream.concat(named(), pooled.stream()).toList());
+    }
+
+    private static boolean mayBePooled(Hold hold) {
+        return hold.leftMillis() <= LONGEST_POOLED_MILLIS;
+    }
+
+    private Stream<Hold> named() {
+        return all.stream().filter(hold -> !hold.isPooled());
     }
 
     /** Ends a hold, and those that are named as its parts: with a point and more after its name. */

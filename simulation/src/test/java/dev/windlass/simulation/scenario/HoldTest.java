@@ -125,6 +125,22 @@ class HoldTest {
         });
     }
 
+    @Test
+    void beyondAHundredHoldsAShortOneCountsUntilItExpires() {
+        holdingFrom(time -> {
+            for (int sender = 1; sender < 400; sender++) {
+                s.clients.writer().hold("sender-" + sender, time + (500 - sender) * 1_000L, Duration.ofSeconds(30));
+            }
+            s.clients.writer().hold("last", time, Duration.ofSeconds(30));
+            s.clients.writer().releaseHold("feed");
+            s.world.sleep(28_000);
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(windowOf(time));
+
+            s.world.sleep(4_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
     private void holdingFrom(LongConsumer script) {
         s.clock = ClockMode.WALL;
         s.run(() -> {
