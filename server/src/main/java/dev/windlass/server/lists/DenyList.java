@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,19 +50,21 @@ public final class DenyList {
         }
     }
 
-    private record Copy(Entries stored, AccountFilter filter, long readAtNanos) {
-        boolean isYoungerThan(Duration age) {
-            return System.nanoTime() - readAtNanos < age.toNanos();
-        }
-    }
+    private record Copy(Entries stored, AccountFilter filter, long readAtNanos, long readAtMillis) {}
 
     private final StoredValue<Entries> value;
     private final Duration lease;
+    private final InstantSource wallClock;
     private volatile @Nullable Copy copy;
     private @Nullable CompletableFuture<Copy> renewal;
 
     /** Every node of a cluster must use the same lease. */
     public DenyList(Metadata metadata, Duration lease) {
+        this(metadata, lease, InstantSource.system());
+    }
+
+    DenyList(Metadata metadata, Duration lease, InstantSource wallClock) {
+        this.wallClock = wallClock;
         this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
         this.lease = lease;
     }
@@ -91,18 +94,24 @@ public final class DenyList {
      */
     public AccountFilter inForce(Runnable beforeWaiting, Runnable onHeldUp) throws InterruptedException {
         Copy held = copy;
-        if (held != null && held.isYoungerThan(lease.dividedBy(RENEWALS_PER_LEASE))) {
+        if (held != null && isYounger(held, lease.dividedBy(RENEWALS_PER_LEASE))) {
             return held.filter();
         }
         CompletableFuture<Copy> renewed = renew();
-        if (held == null || !held.isYoungerThan(lease)) {
+        if (held == null || !isYounger(held, lease)) {
             beforeWaiting.run();
             held = await(renewed, onHeldUp);
-            if (!held.isYoungerThan(lease)) {
+            if (!isYounger(held, lease)) {
                 throw EngineException.unavailable("This node's copy of the deny-list was too old when it arrived");
             }
         }
         return held.filter();
+    }
+
+    /** The monotonic clock stands still while a machine is suspended, and the wall clock may be set back. */
+    private boolean isYounger(Copy held, Duration age) {
+        return System.nanoTime() - held.readAtNanos() < age.toNanos()
+                && wallClock.millis() - held.readAtMillis() < age.toMillis();
     }
 
     private Entries change(Entries entries, BiConsumer<Set<String>, String> edit) throws InterruptedException {
@@ -135,10 +144,11 @@ public final class DenyList {
 
     private Copy readCopy() {
         long startNanos = System.nanoTime();
+        long startMillis = wallClock.millis();
         Entries stored = value.read();
         Copy last = copy;
         AccountFilter filter = last != null && last.stored().equals(stored) ? last.filter() : AccountFilter.of(stored);
-        Copy read = new Copy(stored, filter, startNanos);
+        Copy read = new Copy(stored, filter, startNanos, startMillis);
         copy = read;
         return read;
     }

@@ -12,6 +12,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.server.support.MemoryMetadata;
 import dev.windlass.server.support.RunningCluster;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,19 @@ class DenyListTest {
                 .isInstanceOf(EngineException.class);
         assertThat(heldUp).hasPositiveValue();
         there.cutOff = false;
+        assertThat(denies(remote, 7)).isTrue();
+    }
+
+    /** Only the wall clock shows the time in which the machine was suspended. */
+    @Test
+    void aCopyDoesNotOutlastASuspendedMachine() throws InterruptedException {
+        AtomicLong millis = new AtomicLong();
+        DenyList remote = new DenyList(there, Duration.ofHours(1), () -> Instant.ofEpochMilli(millis.get()));
+        assertThat(denies(remote, 7)).isFalse();
+
+        new DenyList(here, Duration.ZERO).add(account(7));
+        millis.set(Duration.ofHours(1).toMillis());
+
         assertThat(denies(remote, 7)).isTrue();
     }
 
