@@ -56,6 +56,18 @@ class FarTimesIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFewRowsThatLieAheadWaitForTheirTimeIfMoreFollows(boolean allAhead) throws IOException {
+        try (var cluster = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            String rows = rowsAtHours(allAhead ? 1 : -1, 2, 3);
+            assertThat(ingest(cluster, rows, "--keep-open").out()).contains("3 accepted");
+
+            assertThat(run(cluster, "go-live").exitCode()).isZero();
+            assertThat(ingest(cluster, rowsAtHours(0)).out()).contains("1 accepted");
+        }
+    }
+
     @Test
     void aReplayMayPassThePresentAndThenCannotGoLive() throws IOException {
         try (var cluster = RunningCluster.create(directory, 1, "--clock", "manual")) {

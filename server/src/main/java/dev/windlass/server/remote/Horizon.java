@@ -4,6 +4,7 @@ import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.server.text.DateRange;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
 
 /**
@@ -22,11 +23,15 @@ final class Horizon {
     private static final int FEW_ROWS = 10;
     private static final int ROWS_PER_STRAY = 100;
 
+    /** So many rows can wait in their open windows on any cluster, and so need no watermark to make room. */
+    private static final int ROWS_THAT_CAN_WAIT = 10_000;
+
     private final Status cluster;
     private final long nowMillis;
     private final boolean moreFollows;
     private long rowsNoted;
     private OptionalLong limit = OptionalLong.empty();
+    private boolean leavesPresentOpen;
     private OptionalLong lastToClose = OptionalLong.empty();
 
     /** {@code moreFollows} says that live traffic may come after the file. */
@@ -40,8 +45,9 @@ final class Horizon {
     void note(long window, long rows, long rowsInFile) {
         if (limit.isEmpty() && window > cluster.windowOf(nowMillis)) {
             limit = OptionalLong.of(cluster.windowOf(latestTime(rowsInFile - rowsNoted, rowsInFile)));
+            leavesPresentOpen = moreFollows && rowsInFile - rowsNoted <= ROWS_THAT_CAN_WAIT && isPresentOpen();
         }
-        if (window <= limit.orElse(window)) {
+        if (window <= limit.orElse(window) && !leavesPresentOpen) {
             lastToClose = OptionalLong.of(window);
         }
         rowsNoted += rows;
@@ -61,6 +67,11 @@ final class Horizon {
         return cluster.isOnManualClock() && rejection.reason().equals("future")
                 ? TOO_FAR_AHEAD
                 : rejection.explanation();
+    }
+
+    /** If it is not, the file goes on with a replay. */
+    private boolean isPresentOpen() {
+        return Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L) <= cluster.windowOf(nowMillis);
     }
 
     private long latestTime(long rowsAhead, long rowsInFile) {
