@@ -47,6 +47,8 @@ public final class ClusterPlatform implements AutoCloseable {
             throws IOException, InterruptedException {
         config.tls().ifPresent(ZooKeeperTls::applyToProcess);
         KnownNodes known = config.known();
+        // Its uptime must include the wait for the voters, in which this node turns clients away.
+        ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
         try {
             DataDirectory directory = own(DataDirectory.open(config));
             if (Files.exists(BookKeeperLedgers.directoryOf(config))) {
@@ -74,7 +76,6 @@ public final class ClusterPlatform implements AutoCloseable {
             ledgers.alsoRequire(voter::isSound);
             own(LineageKeeper.start(config, metadata));
             UUID cluster = config.identity().get().orElseThrow();
-            ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
             LocalDisk disk = new LocalDisk(
                     copies,
                     cluster.toString(),

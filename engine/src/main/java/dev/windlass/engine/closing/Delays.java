@@ -23,9 +23,6 @@ public final class Delays {
     /** However many nodes have long been silent, a request is taken to meet this many of them. */
     private static final int LONG_SILENT_NODES = 1;
 
-    /** The same for closed ports. Together they cost about as much as one silent node. */
-    private static final int LONG_REFUSING_NODES = 3;
-
     /** By then a request is back that has met a node while its absence was recent, and one that has long been silent. */
     private static final long COUNTS_ALONE_MILLIS = Absence.RECENT_MILLIS + 2 * DETOUR_MILLIS;
 
@@ -170,7 +167,7 @@ public final class Delays {
 
     /**
      * Returns when the last request that is owed a window has reached a node that reports it. That is never earlier for a later
-     * window. A request may meet every absent node in turn, but those that have long been away count as a few.
+     * window. A request may meet every absent node in turn, but those that have long been silent count as one.
      */
     long lastArrival(long window, long end, long due) {
         long sentBy =
@@ -178,14 +175,12 @@ public final class Delays {
         long last = sentBy;
         long movedOnBy = sentBy;
         int silent = 0;
-        int refusing = 0;
         for (Absence absence : absences) {
             if (!absence.sendsClientsOn()) {
                 last = Math.max(last, absence.lastReturn(sentBy, end));
                 continue;
             }
-            boolean countsForEver = absence.isOver()
-                    || (absence.refusesConnections() ? refusing++ < LONG_REFUSING_NODES : silent++ < LONG_SILENT_NODES);
+            boolean countsForEver = absence.isOver() || absence.refusesConnections() || silent++ < LONG_SILENT_NODES;
             long limit = countsForEver ? Absence.NEVER : lastChanceToReport(absence) + COUNTS_ALONE_MILLIS;
             movedOnBy = Math.clamp(limit, movedOnBy, absence.lastReturn(movedOnBy, end));
         }

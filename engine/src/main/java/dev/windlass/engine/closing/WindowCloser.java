@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,18 +95,14 @@ public final class WindowCloser {
         delays.noteOutage(now, attendance.now());
     }
 
-    /** Returns the first window that a cluster keeps open which has never had a plan, and so has turned all clients away. */
-    public static long firstOwedAtStart(EngineSettings settings, long clusterTime, Stream<Report> reports) {
-        long refusingMillis = reports.mapToLong(
-                        report -> report.input().delayed().watchedMillis())
-                .max()
-                .orElse(0);
-        return settings.windowOf(clusterTime - refusingMillis - settings.grace().toMillis());
-    }
-
     /** Notes when this node last heard the previous coordinator. It comes before any report. */
     public void notePredecessor(int predecessor, long heardAt) {
         attendance.notePredecessor(predecessor, heardAt);
+    }
+
+    /** Has all the time until now count as an outage, even if the nodes have been taking input. */
+    public void noteKeptFromClosing() {
+        state = new IngestDown(Absence.NEVER);
     }
 
     public void noteReport(int sender, Report report, long firstOpen) {
@@ -204,7 +199,7 @@ public final class WindowCloser {
                 .mapToObj(observer::live)
                 .flatMap(Optional::stream)
                 .map(report -> report.input().delayed())
-                .filter(delayed -> !delayed.isCalm())
+                .filter(delayed -> !delayed.isCalm() || delayed.refusedWindow() != NONE)
                 .toList();
         Queues queues = delays.queues();
         chargeSetback(queues, seen, before);

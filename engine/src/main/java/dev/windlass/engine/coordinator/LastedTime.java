@@ -5,6 +5,7 @@ import dev.windlass.engine.protocol.SteadyClock;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time that has certainly come. A node cannot see that its clock is wrong when it starts, but the cluster knows when it last
@@ -19,15 +20,24 @@ final class LastedTime {
 
     private static final int CLOCKS_TO_OUTVOTE_ONE = 3;
 
+    /** So many clocks are seldom wrong together for longer, and windows must still be published within 90 s. */
+    private static final long DOUBT_AMONG_MANY_MILLIS = Duration.ofMinutes(1).toMillis();
+
     private final Roster roster;
     private final SteadyClock clock;
 
     LastedTime(LongSupplier monotonicMillis, Roster roster, Control claimed, long clusterTime) {
         this.roster = roster;
         this.clock = new SteadyClock(monotonicMillis);
-        Delays.Saved saved = claimed.delays();
-        long stored = saved == null || saved.lastedTime() == 0 ? claimed.aliveAt() : saved.lastedTime();
-        clock.read(claimed.plan().epoch() == 0 ? clusterTime : stored);
+        clock.read(claimed.plan().epoch() == 0 ? clusterTime : lastRunOf(claimed.delays(), claimed.aliveAt()));
+    }
+
+    /** The lease is renewed by a doubtful clock too. The delays are not, while {@link #forbidsClosing}. */
+    static long lastRunOf(Delays.@Nullable Saved saved, long aliveAt) {
+        if (saved == null) {
+            return aliveAt;
+        }
+        return saved.lastedTime() == 0 ? saved.clusterTime() : saved.lastedTime();
     }
 
     /** Reads the later time of a clock in doubt, so that a jump which the nodes have seen need not last twice. */
@@ -56,10 +66,14 @@ final class LastedTime {
         return clock.time();
     }
 
-    /** Tells whether windows must wait, because a wrong clock would close them for good and no other could outvote it. */
+    /** Tells whether windows must wait, because a wrong clock would close them for good. */
     boolean forbidsClosing() {
-        return roster.lineup().voters() < CLOCKS_TO_OUTVOTE_ONE
-                && roster.clusterTime().orElse(time()) - time() >= SUSPECT_GAP_MILLIS;
+        return roster.clusterTime().orElse(time()) - time() >= SUSPECT_GAP_MILLIS
+                && (hasFewClocks() || uptimeOfMostVoters() < DOUBT_AMONG_MANY_MILLIS);
+    }
+
+    private boolean hasFewClocks() {
+        return roster.lineup().voters() < CLOCKS_TO_OUTVOTE_ONE;
     }
 
     /** Returns a sentence that names the clock if the time is in doubt, or nothing. */
@@ -75,10 +89,14 @@ final class LastedTime {
         if (Math.abs(gap) < NOTABLE_GAP_MILLIS) {
             return "";
         }
+        boolean waits = forbidsClosing();
         return gap < 0
                 ? "The clock is %d s behind the cluster's last run. ".formatted(seconds(gap))
-                : "The clock is %d s past the cluster's last run. Until that has lasted, for five minutes at most, no window %s. "
-                        .formatted(seconds(gap), forbidsClosing() ? "closes" : "expires early");
+                : "The clock is %d s past the cluster's last run. Until that has lasted, for %s at most, no window %s. "
+                        .formatted(
+                                seconds(gap),
+                                waits && !hasFewClocks() ? "a minute" : "five minutes",
+                                waits ? "closes" : "expires early");
     }
 
     private String remarkOnJumpOf(int node) {

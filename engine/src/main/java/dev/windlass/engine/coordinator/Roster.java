@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -174,32 +175,46 @@ final class Roster {
                 > voters;
     }
 
-    /** Returns the median of the live voters' clocks, once a majority is heard. A clock in doubt counts with its earlier time. */
+    /**
+     * Returns the time that most voters' clocks have reached, once a majority is heard. That is their median if all are heard, and
+     * otherwise no later. A clock in doubt counts with its earlier time.
+     */
     OptionalLong clusterTime() {
-        return timeAt(medianOffset(Math::min));
+        return timeAt(reachedOffset(Math::min));
     }
 
-    /** Like {@link #clusterTime}, but a clock in doubt counts with its later time. */
+    /** Returns the median of the live voters' clocks, once a majority is heard. A clock in doubt counts with its later time. */
     OptionalLong latestTime() {
         return timeAt(medianOffset(Math::max));
     }
 
     boolean isTimeInDoubt() {
-        return !medianOffset(Math::min).equals(medianOffset(Math::max));
+        return !medianOffset(Math::min).equals(medianOffset(Math::max))
+                || !reachedOffset(Math::min).equals(reachedOffset(Math::max));
     }
 
     private OptionalLong timeAt(OptionalLong offset) {
         return offset.isPresent() ? OptionalLong.of(millis.getAsLong() + offset.getAsLong()) : offset;
     }
 
+    private OptionalLong reachedOffset(LongBinaryOperator choice) {
+        return rankedOffset(choice, heard -> heard - (lineup.voters() / 2 + 1));
+    }
+
     private OptionalLong medianOffset(LongBinaryOperator choice) {
+        return rankedOffset(choice, heard -> (heard - 1) / 2);
+    }
+
+    private OptionalLong rankedOffset(LongBinaryOperator choice, IntUnaryOperator rank) {
         long[] offsets = IntStream.range(0, lineup.voters())
                 .filter(node -> live(node).isPresent())
                 .mapToLong(node -> entry(node).clockOffset
                         + choice.applyAsLong(0, live(node).orElseThrow().clockJumpMillis()))
                 .sorted()
                 .toArray();
-        return hearsMajorityOfVoters() ? OptionalLong.of(offsets[(offsets.length - 1) / 2]) : OptionalLong.empty();
+        return hearsMajorityOfVoters()
+                ? OptionalLong.of(offsets[rank.applyAsInt(offsets.length)])
+                : OptionalLong.empty();
     }
 
     private void noteStall(int node, @Nullable Report earlier, Report report) {

@@ -23,6 +23,11 @@ final class WallClosing implements Observer {
     /** Exists once there is a plan on the wall clock, and the time is known. */
     private @Nullable WindowCloser closer;
 
+    private boolean hasWaitedForClock;
+
+    /** When the first node that this coordinator has heard began to start, on the monotonic clock. */
+    private long firstStartAt = Long.MAX_VALUE;
+
     WallClosing(NodeContext node, Roster roster, Herald herald, Coordinator.Succession succession, Control claimed) {
         this.node = node;
         this.roster = roster;
@@ -40,18 +45,10 @@ final class WallClosing implements Observer {
         }
         long firstHeld = control.holds().firstHeld();
         if (control.plan().epoch() == 0) {
-            long below = Math.min(
-                    WindowCloser.firstOwedAtStart(
-                            node.settings(),
-                            clusterTime(),
-                            roster.nodes().mapToObj(this::live).flatMap(Optional::stream)),
-                    firstHeld);
-            // Windows that ended before the cluster existed are due only now.
-            return below > watermark.firstOpen()
-                    ? control.withWatermark(watermark.closedBelow(below, clusterTime(), clusterTime()))
-                    : control;
+            return control.withWatermark(atStart(watermark, firstHeld));
         }
         if (lasted.forbidsClosing()) {
+            hasWaitedForClock = true;
             return control;
         }
         Control next = control;
@@ -61,6 +58,28 @@ final class WallClosing implements Observer {
             next = next.withWatermark(next.watermark().with(closing));
         }
         return next;
+    }
+
+    /**
+     * A cluster that has never had a plan has turned all clients away, so it keeps the windows open from its first node's start.
+     * Nothing rests on that before the plan, and each node that shows up may correct it either way.
+     */
+    private Watermark atStart(Watermark watermark, long firstHeld) {
+        roster.nodes()
+                .forEach(other -> live(other).ifPresent(report -> {
+                    long startAt =
+                            roster.heardAt(other) - report.input().delayed().watchedMillis();
+                    firstStartAt = Math.min(firstStartAt, startAt);
+                }));
+        long refusingMillis = node.fibers().now() - firstStartAt;
+        long firstOwed = node.settings()
+                .windowOf(
+                        clusterTime() - refusingMillis - node.settings().grace().toMillis());
+        long below = Math.min(firstOwed, Math.max(firstHeld, watermark.firstOpen()));
+        // Windows that ended before the cluster existed are due only now.
+        return below <= 0 || below == watermark.firstOpen()
+                ? watermark
+                : new Watermark(ClockMode.WALL, 0, List.of()).closedBelow(below, clusterTime(), clusterTime());
     }
 
     void noteReport(int sender, Report report, Control control) {
@@ -137,6 +156,10 @@ final class WallClosing implements Observer {
     private WindowCloser closer(Control control) {
         if (closer == null) {
             closer = new WindowCloser(node, this, succession.ports(), control.delays());
+            if (hasWaitedForClock) {
+                // A full cluster gets room only by closing, so it may have kept its clients waiting all along.
+                closer.noteKeptFromClosing();
+            }
             closer.notePredecessor(succession.predecessor(), succession.predecessorHeardAt());
             roster.nodes().forEach(other -> live(other).ifPresent(report -> noteReport(other, report, control)));
         }

@@ -34,6 +34,9 @@ public final class Outstanding {
     /** Stands for the window of a batch that nobody has read. */
     public static final long ANY_WINDOW = 0;
 
+    /** A shorter call is latency, which the grace is for. */
+    private static final long HICCUP_MILLIS = 200;
+
     private static final long NOT_READ = Long.MAX_VALUE;
 
     private final NodeContext node;
@@ -48,8 +51,12 @@ public final class Outstanding {
     /** Until when each window may get a batch that was sent to other nodes. */
     private final NavigableMap<Long, Long> diverted = new TreeMap<>();
 
+    /** Until when the retry of an upload may begin that was under way as each window fell due. The nodes are then asked anew. */
+    private final NavigableMap<Long, Long> brokenOff = new TreeMap<>();
+
     private final long startedAt;
     private long heldUpUntil = Long.MIN_VALUE;
+    private long fullUntil = Long.MIN_VALUE;
 
     /** A client's call in progress. Any thread may create one. Until its batch is read, that may be for any window. */
     static final class Call {
@@ -57,6 +64,7 @@ public final class Outstanding {
         private boolean hasBegun;
         private long readAt = NOT_READ;
         private long firstWindow = ANY_WINDOW;
+        private long firstNotDue = NONE;
         private long listedUntil = Long.MAX_VALUE;
         private boolean isLate;
         private boolean isReported;
@@ -69,7 +77,7 @@ public final class Outstanding {
         this.refusals =
                 new Refusals(node.fibers()::now, this::since, node.settings().memoryBytes());
         this.pauses = new PauseWatch(node, onChange);
-        this.startedAt = node.fibers().now();
+        this.startedAt = node.fibers().now() - node.platform().scheduler().uptimeMillis();
     }
 
     /** Notes the first byte of a call, unless that is known. */
@@ -77,6 +85,7 @@ public final class Outstanding {
         if (!call.hasBegun) {
             call.hasBegun = true;
             call.since = since();
+            call.firstNotDue = firstQueuedBehind(node.view().clusterTime());
             calls.add(call);
         }
     }
@@ -90,6 +99,7 @@ public final class Outstanding {
         if (call.readAt == NOT_READ) {
             if (call.isReported) {
                 call.listedUntil = now() + RETRY_MILLIS;
+                brokenOff.put(call.firstNotDue, call.listedUntil);
             } else {
                 calls.remove(call);
             }
@@ -111,6 +121,12 @@ public final class Outstanding {
         call.isLate = call.firstWindow == NONE && windows.length > 0;
         // The bound may have closed the windows of a batch that is stuck, but not those of the queue behind it.
         call.firstWindow = call.isLate ? firstOpen : call.firstWindow;
+        long ownWindow = call.firstWindow;
+        if (ownWindow != NONE && node.view().progress().clock() == ClockMode.WALL) {
+            long madeAt = BatchAge.of(List.of(batch.records())).medianTime();
+            long firstQueued = Math.min(call.firstNotDue, firstQueuedBehind(madeAt));
+            call.firstWindow = Math.clamp(firstQueued, firstOpen, ownWindow);
+        }
         tellIfReported(call);
         boolean unavailable = false;
         try {
@@ -120,6 +136,7 @@ public final class Outstanding {
             // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
             if (e.reason() == EngineException.Reason.OVERLOADED) {
                 call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
+                call.firstWindow = ownWindow;
             }
             throw e;
         } finally {
@@ -135,11 +152,12 @@ public final class Outstanding {
     /** Notes that this node, as a batch's owner, has no room for it. The retry ends the wait, which can thus be generous. */
     void noteRefused(String key, long window, long bytes) {
         refusals.add(key, window, bytes, DETOUR_MILLIS);
+        fullUntil = now() + DETOUR_MILLIS;
     }
 
     /** Notes that some node has turned a batch away without reading it. Its retry may also meet a silent node. */
     void noteUnread(String key) {
-        refusals.addUnread(key, RETRY_MILLIS + DETOUR_MILLIS);
+        refusals.addUnread(key, firstQueuedBehind(node.view().clusterTime()), RETRY_MILLIS + DETOUR_MILLIS);
     }
 
     /**
@@ -147,12 +165,13 @@ public final class Outstanding {
      * next. And if most of it is old, it has waited in its client, and so may others.
      */
     public void noteLogged(String key, List<Part> parts) {
+        long refusedFor = refusals.windowOf(key);
         boolean expected = refusals.remove(key);
         if (parts.isEmpty() || node.view().progress().clock() == ClockMode.MANUAL) {
             return;
         }
         if (expected) {
-            refusals.add(key, parts.getFirst().firstWindow(), 0, DELAY_MILLIS);
+            refusals.add(key, Math.min(refusedFor, parts.getFirst().firstWindow()), 0, DELAY_MILLIS);
         }
         noteAge(parts.stream().map(Part::rows).toList());
     }
@@ -161,11 +180,20 @@ public final class Outstanding {
         BatchAge age = BatchAge.of(batch);
         long time = node.view().clusterTime();
         if (time - age.medianTime() > DELAY_MILLIS) {
-            long window = node.settings().windowOf(age.medianTime());
+            // A full node gets room only as windows close, so it leaves the earlier ones to QueueHeads.
+            long window = now() < fullUntil
+                    ? node.settings().windowOf(age.medianTime())
+                    : firstQueuedBehind(age.medianTime());
             boolean overdue =
                     time - age.earliestTime() > node.settings().grace().toMillis();
             queued.put(window, new Report.Queued(window, now() - startedAt, overdue));
         }
+    }
+
+    /** What is queued behind a batch is owed every window that was not due when the batch was made, whichever that is for. */
+    private long firstQueuedBehind(long madeAt) {
+        long graceMillis = node.settings().grace().toMillis();
+        return node.settings().windowOf(Math.max(madeAt, graceMillis) - graceMillis);
     }
 
     /** Returns the room that batches which were turned away need, for windows before the given one. */
@@ -177,11 +205,12 @@ public final class Outstanding {
         refusals.expire();
         calls.removeIf(call -> call.listedUntil <= now());
         diverted.values().removeIf(until -> until <= now());
+        brokenOff.values().removeIf(until -> until <= now());
         queued.values().removeIf(batch -> startedAt + batch.at() + DELAY_MILLIS <= now());
         return new Report.Delayed(
                 now() < heldUpUntil || calls.stream().anyMatch(this::isHeldUp),
                 !refusals.isEmpty(),
-                refusals.firstWindow(),
+                Math.min(refusals.firstWindow(), brokenOff.isEmpty() ? NONE : brokenOff.firstKey()),
                 diverted.isEmpty() ? NONE : diverted.firstKey(),
                 List.copyOf(queued.values()),
                 pending(),
@@ -210,10 +239,14 @@ public final class Outstanding {
 
     /** A client that has timed out retries whatever the outcome. One that is refused promptly has only to ask another node. */
     private void end(Submission batch, Call call, boolean unavailable) {
+        long tookMillis = now() - call.readAt;
+        if (tookMillis >= HICCUP_MILLIS && !isHeldUp(call) && call.listedUntil == Long.MAX_VALUE) {
+            // It is not reported as slow, but what has queued up behind it gets as long again.
+            call.listedUntil = now() + tookMillis;
+        }
         if (call.listedUntil == Long.MAX_VALUE) {
             calls.remove(call);
         }
-        long tookMillis = now() - call.readAt;
         if (isHeldUp(call)) {
             heldUpUntil = Math.max(heldUpUntil, Math.min(now(), call.readAt + TIMEOUT_MILLIS) + DELAY_MILLIS);
             if (tookMillis < DETOUR_MILLIS && (unavailable || tookMillis >= TIMEOUT_MILLIS)) {

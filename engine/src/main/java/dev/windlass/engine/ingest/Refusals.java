@@ -31,10 +31,11 @@ final class Refusals {
     /**
      * @param window the first that the batch needs, or {@link #NONE} if nobody has read it
      * @param unreadSince when it was first turned away, unless somebody has read it
+     * @param firstNotDue the first window that was not due then
      * @param bytes the room that it needs on this node
      * @param until the monotonic time at which it is given up
      */
-    private record Refusal(long window, @Nullable Since unreadSince, long bytes, long until) {}
+    private record Refusal(long window, @Nullable Since unreadSince, long firstNotDue, long bytes, long until) {}
 
     /** A moment, named by the last directive that this node had heard. */
     record Since(long term, long sequence) {
@@ -55,29 +56,41 @@ final class Refusals {
 
     void add(String key, long window, long bytes, long waitMillis) {
         if (hasRoomFor(key)) {
-            put(key, new Refusal(window, null, bytes, monotonicMillis.getAsLong() + waitMillis));
+            put(key, new Refusal(window, null, NONE, bytes, monotonicMillis.getAsLong() + waitMillis));
         } else {
-            addUnread(key, waitMillis);
+            addUnread(key, window, waitMillis);
         }
     }
 
     /** What an earlier refusal has shown of the batch still holds. */
-    void addUnread(String key, long waitMillis) {
+    void addUnread(String key, long firstNotDue, long waitMillis) {
         String kept = hasRoomFor(key) ? key : ALL_OTHERS;
-        Refusal known = byKey.getOrDefault(kept, new Refusal(NONE, present.get(), 0, 0));
+        Refusal known = byKey.getOrDefault(kept, new Refusal(NONE, present.get(), NONE, 0, 0));
         put(
                 kept,
                 new Refusal(
-                        known.window(), known.unreadSince(), known.bytes(), monotonicMillis.getAsLong() + waitMillis));
+                        known.window(),
+                        known.unreadSince(),
+                        Math.min(known.firstNotDue(), firstNotDue),
+                        known.bytes(),
+                        monotonicMillis.getAsLong() + waitMillis));
     }
 
-    /** Has a batch that nobody has read count from an earlier moment. */
+    /** Has a batch that nobody has read count from an earlier moment. The news of its refusal may be just behind. */
     void backdate(String key, Since since) {
         String kept = hasRoomFor(key) ? key : ALL_OTHERS;
         Refusal known = byKey.get(kept);
-        if (known != null && known.unreadSince() != null && since.isBefore(known.unreadSince())) {
-            put(kept, new Refusal(known.window(), since, known.bytes(), known.until()));
+        if (known == null) {
+            put(kept, new Refusal(NONE, since, NONE, 0, monotonicMillis.getAsLong() + Outstanding.DELAY_MILLIS));
+        } else if (known.unreadSince() != null && since.isBefore(known.unreadSince())) {
+            put(kept, new Refusal(known.window(), since, known.firstNotDue(), known.bytes(), known.until()));
         }
+    }
+
+    /** Returns the first window that a batch was refused for, if that is known. */
+    long windowOf(String key) {
+        Refusal known = byKey.get(key);
+        return known == null ? NONE : known.window();
     }
 
     /** Forgets a batch, and tells whether it was expected. */
@@ -93,11 +106,22 @@ final class Refusals {
                 .filter(entry -> entry.getValue().until() <= now)
                 .map(Map.Entry::getKey)
                 .toList()
-                .forEach(this::remove);
+                .forEach(this::giveUp);
     }
 
+    /** An unread batch may still be arriving at some node. To report its window for a moment has all nodes asked anew. */
+    private void giveUp(String key) {
+        Refusal refusal = byKey.remove(key);
+        release(refusal);
+        if (refusal != null && refusal.unreadSince() != null && refusal.firstNotDue() != NONE) {
+            long until = monotonicMillis.getAsLong() + Outstanding.DELAY_MILLIS;
+            put(key, new Refusal(refusal.firstNotDue(), null, NONE, 0, until));
+        }
+    }
+
+    /** Tells whether no batch is known to have been refused. */
     boolean isEmpty() {
-        return byKey.isEmpty();
+        return byKey.values().stream().allMatch(refusal -> refusal.window() == NONE && refusal.firstNotDue() == NONE);
     }
 
     long firstWindow() {

@@ -15,6 +15,11 @@ public interface Scheduler {
     /** Milliseconds since an arbitrary start. Never moves back, and keeps running while the process is paused. */
     long monotonicMillis();
 
+    /** Milliseconds since this node began to start, or 0 if it starts with its engine. */
+    default long uptimeMillis() {
+        return 0;
+    }
+
     /** Milliseconds since 1970 by this node's clock, which may be wrong and may jump. */
     long wallMillis();
 

@@ -51,6 +51,11 @@ public final class ThreadScheduler implements Scheduler {
     }
 
     @Override
+    public long uptimeMillis() {
+        return monotonicMillis();
+    }
+
+    @Override
     public long wallMillis() {
         return System.currentTimeMillis();
     }

@@ -62,10 +62,10 @@ class DelaysTest {
     }
 
     @Test
-    void portsThatHaveLongBeenClosedCostThreeRetriesAtMost() {
+    void portsThatHaveLongBeenClosedCostARetryEach() {
         for (int node = 0; node < 20; node++) {
             delays.noteAbsence(new Absence(node, 1_000 + node, 2_000, NEVER));
-            assertThat(lastArrival()).isEqualTo(65_000 + Math.min(node + 1, 3) * 2_250L);
+            assertThat(lastArrival()).isEqualTo(65_000 + (node + 1) * 2_250L);
         }
     }
 

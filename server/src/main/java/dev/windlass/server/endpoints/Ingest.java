@@ -80,7 +80,7 @@ record Ingest(Backend backend) {
         AccountFilter.Outcome now;
         Verdict verdict;
         try (BatchArrival arrival = backend.engine().expectBatch(key)) {
-            Received received = receive(call, encoding, decoder);
+            Received received = receive(call, givenKey, encoding, decoder);
             batch = received.batch();
             now = denyList(key).apply(batch.rows());
             // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
@@ -119,11 +119,19 @@ record Ingest(Backend backend) {
     }
 
     /** The body is garbage once this has returned. */
-    private Received receive(Call call, Encoding encoding, Function<byte[], Batch> decoder) {
+    private Received receive(Call call, Optional<String> key, Encoding encoding, Function<byte[], Batch> decoder) {
+        byte[] body = bodyOf(call, key);
+        return new Received(encoding.fingerprint(body), decode(body, decoder));
+    }
+
+    private byte[] bodyOf(Call call, Optional<String> key) {
         try {
-            byte[] body = call.body(maxBatchBytes());
-            return new Received(encoding.fingerprint(body), decode(body, decoder));
+            return call.body(maxBatchBytes());
         } catch (Problem problem) {
+            // One that has broken off is expected back, like one that was refused.
+            if (problem.status() == HttpStatus.BAD_REQUEST_400) {
+                key.ifPresentOrElse(backend::notePushBack, backend.engine()::noteTurnedAway);
+            }
             // A body that has stalled gets one retry's time. By its key it could hold windows again and again.
             if (problem.status() == HttpStatus.SERVICE_UNAVAILABLE_503) {
                 backend.engine().noteTurnedAway();

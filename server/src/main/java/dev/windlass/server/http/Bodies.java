@@ -2,17 +2,15 @@ package dev.windlass.server.http;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
 
-/** Reads a request's body within limits on size, time and memory. */
+/** Reads a request's body within limits on size, pace and memory. */
 final class Bodies {
     static final int MAX_BYTES = 16 << 20;
-    static final Duration MAX_TIME = Duration.ofSeconds(60);
 
     /** Memory follows the bytes that have arrived, so a slow sender holds little more than it has sent. */
     private static final int FIRST_PIECE_BYTES = 32 << 10;

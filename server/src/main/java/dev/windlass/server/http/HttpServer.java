@@ -22,6 +22,8 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Serves a list of routes over HTTP/1.1. */
 public final class HttpServer implements AutoCloseable {
+    private static final long IDLE_MILLIS = 60_000;
+
     private static final int MAX_CONNECTIONS = 10_000;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int ACCEPT_QUEUE = 1_024;
@@ -97,7 +99,7 @@ public final class HttpServer implements AutoCloseable {
                 MeteredConnection.factory(http, capacity.memory()));
         tls.ifPresent(this::useTls);
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
-        connector.setIdleTimeout(Bodies.MAX_TIME.toMillis());
+        connector.setIdleTimeout(IDLE_MILLIS);
         server.addConnector(connector);
         server.setHandler(new Router(
                 routes,

@@ -27,7 +27,6 @@ final class PacedBody implements AutoCloseable {
     private final Semaphore readable = new Semaphore(0);
     private final Runnable onReadable = Invocable.from(Invocable.InvocationType.NON_BLOCKING, readable::release);
     private long slackNanos = SLACK.toNanos();
-    private long remainingNanos = Bodies.MAX_TIME.toNanos();
     private Content.@Nullable Chunk chunk;
 
     PacedBody(Request request) {
@@ -79,12 +78,6 @@ final class PacedBody implements AutoCloseable {
                                         .formatted(LEAST_BYTES_PER_SECOND >> 10))
                         .closing();
             }
-            if (remainingNanos <= 0) {
-                throw new Problem(
-                                HttpStatus.REQUEST_TIMEOUT_408,
-                                "The body did not arrive within " + Bodies.MAX_TIME.toSeconds() + " seconds")
-                        .closing();
-            }
             long startNanos = System.nanoTime();
             try {
                 arrived = readable.tryAcquire(STEP_NANOS, TimeUnit.NANOSECONDS);
@@ -92,9 +85,7 @@ final class PacedBody implements AutoCloseable {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();
             }
-            long waitedNanos = Math.min(STEP_NANOS, System.nanoTime() - startNanos);
-            slackNanos -= waitedNanos;
-            remainingNanos -= waitedNanos;
+            slackNanos -= Math.min(STEP_NANOS, System.nanoTime() - startNanos);
         }
     }
 }

@@ -22,7 +22,10 @@ public final class StatusCommand extends RemoteCommand {
         Status status = client.status();
         print("ready", status.ready() ? "yes" : "no");
         print("fully replicated", status.fullyReplicated() ? "yes" : "no");
-        print("clock", status.clock() + ", windows of " + Durations.format(Duration.ofMillis(status.windowMs())));
+        print(
+                "clock",
+                Objects.requireNonNullElse(status.clock(), "unknown") + ", windows of "
+                        + Durations.format(Duration.ofMillis(status.windowMs())));
         print("published", Objects.toString(status.published(), "none known"));
         print("next window", status.blockedBy());
         status.warnings().forEach(warning -> print("warning", warning));

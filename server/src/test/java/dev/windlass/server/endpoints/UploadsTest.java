@@ -40,6 +40,31 @@ class UploadsTest extends ServedInMemory {
     }
 
     @Test
+    void aBodyThatBreaksOffIsExpectedBack() throws IOException {
+        try (Socket socket = node.open(HALF_A_BATCH.replace("Host:", "Idempotency-Key: k\r\nHost:"))) {
+            RunningCluster.await("the batch to be noted", () -> engine.arriving.get() == 1);
+            socket.shutdownOutput();
+
+            assertThat(replyOn(socket)).startsWith("HTTP/1.1 400");
+        }
+        assertThat(engine.pushBacks).hasValue(1);
+    }
+
+    @Test
+    void aBodyMayTakeOverAMinuteIfItKeepsComing() throws IOException, InterruptedException {
+        int pieces = 650;
+        byte[] piece = "1,2,3\n".repeat(200).getBytes(UTF_8);
+        try (Socket socket = node.open(HALF_A_BATCH.replace("12", Integer.toString(6 + pieces * piece.length)))) {
+            for (int sent = 0; sent < pieces; sent++) {
+                Thread.sleep(100);
+                socket.getOutputStream().write(piece);
+            }
+
+            assertThat(replyOn(socket)).contains("\"accepted\":130001");
+        }
+    }
+
+    @Test
     void aNodeWithoutContactDoesNotWaitForTheVoters() {
         engine.isInContact = false;
         metadata.cutOff = true;

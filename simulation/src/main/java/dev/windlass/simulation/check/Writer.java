@@ -7,6 +7,7 @@ import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.World;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that change a cluster, each checked as its answer arrives. They retry on any node until they have one. */
 public final class Writer {
     /** How long a node may take to notice that it is cut off. */
-    private static final long NOTICE_MILLIS = 5_000;
+    private static final long NOTICE_MILLIS = ClusterView.CONTACT_MILLIS;
 
     /** How far pauses and delayed frames can put a node's idea of the time behind. */
     private static final long MAX_STALENESS_MILLIS = 20_000;
@@ -37,6 +38,7 @@ public final class Writer {
     private double unreadChance;
     private long uploadMillis;
     private int uploadsToRefuse;
+    private int uploadsToBreak;
     private @Nullable Long heldTime;
 
     Writer(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
@@ -66,6 +68,11 @@ public final class Writer {
     /** Has that many of the next slow uploads turned away at their ends, as by a node that runs short of memory. */
     public void haveUploadsRefused(int count) {
         uploadsToRefuse = count;
+    }
+
+    /** Has that many of the next slow uploads break off halfway. */
+    public void haveUploadsBreak(int count) {
+        uploadsToBreak = count;
     }
 
     /** Sends one random record for each time, under a new key. */
@@ -114,6 +121,11 @@ public final class Writer {
             return engine.submit(batch.attempt(FINGERPRINT));
         }
         try (BatchArrival arrival = engine.expectBatch(batch.key())) {
+            if (uploadsToBreak > 0) {
+                uploadsToBreak--;
+                world.sleep(uploadMillis / 2);
+                throw refuseUnread(engine, batch);
+            }
             world.sleep(uploadMillis);
             if (uploadsToRefuse > 0) {
                 uploadsToRefuse--;

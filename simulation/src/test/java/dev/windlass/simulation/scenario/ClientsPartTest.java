@@ -2,7 +2,10 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Rows;
+import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Submission;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
@@ -134,6 +137,50 @@ class ClientsPartTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aBodyThatBreaksOffHoldsItsWindowUntilItsRetryIsRead(int breaks) {
+        s.windowMillis = 10_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+            s.world.sleep(end + 4_900 - now());
+            Writer writer = s.clients.newSlowestWriter();
+            writer.uploadFor(3_000);
+            writer.haveUploadsBreak(breaks);
+            submit(writer, end - 1);
+        });
+    }
+
+    /** The calls are made directly, since the simulated clients give up on any that takes over 4 s. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRetryMayArriveForAsLongAsItKeepsComing(boolean firstBreaksOff) {
+        s.windowMillis = 10_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+            s.world.sleep(end + 4_900 - now());
+            if (firstBreaksOff) {
+                try (var _ = s.cluster.engine(1).expectBatch("key")) {
+                    s.world.sleep(12_000);
+                    s.cluster.engine(1).notePushBack("key");
+                }
+            } else {
+                s.cluster.engine(1).notePushBack("key");
+            }
+            s.world.sleep(2_000);
+
+            try (BatchArrival retry = s.cluster.engine(2).expectBatch("key")) {
+                s.world.sleep(20_000);
+                Rows none = new Rows(s.cluster.plan().inputWidth());
+                assertThat(retry.submit(new Submission("key", 1, none, new byte[0]))
+                                .accepts(end - 1))
+                        .isTrue();
+            }
+        });
+    }
+
     /** Two workers briefly lose each other, so that a call takes long although every node reports. */
     @ParameterizedTest
     @ValueSource(ints = {1_100, 1_500})
@@ -155,6 +202,67 @@ class ClientsPartTest {
                 s.world.sleep(50);
                 submit(writer, end - 1);
             }
+        });
+    }
+
+    /** The head of the queue is for the next window. A cut of under a second is too short for its call to be reported as slow. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 1_100, 3_000})
+    void whatIsQueuedBehindASlowCallForTheNextWindowIsWaitedFor(int cutMillis) {
+        s.windowMillis = 30_000;
+        s.grace = Duration.ofMillis(500);
+        run(() -> {
+            Writer writer = s.clients.newSlowestWriter();
+            for (int turn = 0; turn < 12; turn++) {
+                List<Integer> workers = s.cluster.nodes().stream()
+                        .filter(node -> !node.equals(s.clients.status().coordinator()))
+                        .toList();
+                long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now() + 5_000) + 1);
+                s.world.sleep(end + 400 - now());
+                s.cluster.site().topology().cut(workers, workers);
+                s.world.after(
+                        cutMillis * 1_000L, () -> s.cluster.site().topology().mend(workers, workers));
+                submit(writer, end);
+                s.world.sleep(50);
+                submit(writer, end - 1);
+            }
+        });
+    }
+
+    /** The head of the queue may meet the node just before the window is due, and the rest may meet it again. */
+    @ParameterizedTest
+    @EnumSource
+    void whatIsQueuedBehindABatchForTheNextWindowMayMeetAnAbsentNode(Failure failure) {
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            failure.strike.accept(s, 3);
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 2);
+            s.world.sleep(end + 4_980 - now());
+            for (int client = 0; client < 100; client++) {
+                senders.add(s.world.fork(() -> {
+                    Writer writer = s.clients.newSlowestWriter();
+                    long sentAt = now();
+                    submit(writer, sentAt);
+                    if (now() - sentAt > 1_000) {
+                        submit(writer, end - 1);
+                    }
+                }));
+            }
+        });
+    }
+
+    /** The clients take the nodes in turn, so some meet all five. */
+    @Test
+    void aClientMayMeetEveryPortThatHasLongBeenClosed() {
+        s.nodes = 12;
+        s.clock = ClockMode.WALL;
+        s.runFromTheStart(() -> {
+            IntStream.range(7, s.nodes).forEach(s.cluster::crash);
+            s.world.sleep(60_000);
+
+            sendFromNewClients(20_000);
+            assertNoneIsLate();
         });
     }
 
@@ -241,9 +349,13 @@ class ClientsPartTest {
         s.run(() -> {
             s.world.sleep(20_000);
             script.run();
-            s.clients.expect("get all verdicts", () -> senders.forEach(CompletableFuture::join));
-            assertThat(late).as("late records").isEmpty();
+            assertNoneIsLate();
         });
+    }
+
+    private void assertNoneIsLate() {
+        s.clients.expect("get all verdicts", () -> senders.forEach(CompletableFuture::join));
+        assertThat(late).as("late records").isEmpty();
     }
 
     private int draw(int below) {

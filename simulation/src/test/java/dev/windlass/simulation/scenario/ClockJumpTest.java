@@ -71,8 +71,7 @@ class ClockJumpTest {
             setClockErrors(TWO_DAYS_MILLIS);
             s.world.sleep(290_000);
             long now = s.clients.watermark().now();
-            Rows none = new Rows(s.cluster.plan().inputWidth());
-            Verdict verdict = s.cluster.engine(0).submit(new Submission("key", 1, none, new byte[0]));
+            Verdict verdict = submitDirectly();
             assertThat(verdict.accepts(now) && verdict.accepts(now + TWO_DAYS_MILLIS))
                     .isTrue();
 
@@ -83,8 +82,8 @@ class ClockJumpTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void twoStartsWithAClockAheadCloseNothingOnASmallCluster(int nodes) {
+    @ValueSource(ints = {1, 2, 3, 5})
+    void twoStartsWithAllClocksAheadCloseNothing(int nodes) {
         run(nodes, () -> {
             long first = s.cluster.settings().windowOf(s.clients.watermark().now());
             assertThatARecordOfNowIsAccepted();
@@ -101,8 +100,8 @@ class ClockJumpTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,50,0", "3,2880,0", "1,2880,300"})
-    void afterAGapWindowsCloseAtOnceUnlessItIsLongAndTheClocksAreFew(int nodes, int gapMinutes, int waitSeconds) {
+    @CsvSource({"1,50,0", "3,50,0", "3,2880,40", "1,2880,300"})
+    void afterAGapWindowsCloseAtOnceUnlessItIsLong(int nodes, int gapMinutes, int waitSeconds) {
         run(nodes, () -> {
             long gapMillis = gapMinutes * 60_000L;
             long present = s.cluster.settings().windowOf(s.clients.watermark().now() + gapMillis);
@@ -120,6 +119,7 @@ class ClockJumpTest {
             assertThatARecordOfNowIsAccepted();
 
             restartWithClockErrors(TWO_DAYS_MILLIS);
+            s.world.sleep(40_000);
 
             assertThat(s.cluster.engine(0).status().published()).isGreaterThan(first + s.keptWindows);
             assertThat(s.cluster.nodes())
@@ -145,6 +145,56 @@ class ClockJumpTest {
 
             assertThat(s.cluster.engine(0).status().published()).isGreaterThan(present);
         });
+    }
+
+    /** The sender has got no batch through while the clock was in doubt, as when the cluster is full until a window closes. */
+    @Test
+    void theWaitAfterALongGapDoesNotCountAgainstTheGrace() {
+        s.grace = Duration.ofSeconds(10);
+        run(1, () -> {
+            long time = s.clients.watermark().now() + TWO_DAYS_MILLIS;
+            restartWithClockErrors(TWO_DAYS_MILLIS);
+            s.world.sleep(275_000);
+
+            assertThat(submitDirectly().accepts(time)).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoFastClocksAmongTheThreeVotersThatAreUpCloseNothing(boolean isNew) {
+        s.clock = ClockMode.WALL;
+        s.runFromTheStart(() -> {
+            s.world.sleep(isNew ? 0 : 10_000);
+            for (int node : s.cluster.nodes()) {
+                s.crash(s.cluster.process(node), node < 3 ? 100 : 20_000);
+                s.cluster.process(node).machine().setClockErrorMillis(node < 2 ? 1_800_000 : 0);
+            }
+            s.world.sleep(50_000);
+
+            assertThatARecordOfNowIsAccepted();
+        });
+    }
+
+    /** The first plan waits for the node that starts last, and so nothing has been closed for good before. */
+    @Test
+    void aNewClusterGoesByTheClocksOfAllThatJoinIt() {
+        s.clock = ClockMode.WALL;
+        s.runFromTheStart(() -> {
+            s.cluster.process(0).machine().setClockErrorMillis(-TWO_DAYS_MILLIS);
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), node < 3 ? 100 : 3_000));
+            long time = s.clients.watermark().now();
+            s.world.sleep(3_100);
+
+            Verdict verdict = s.clients.writer().submitAt(time);
+            assertThat(verdict.accepts(time)).isTrue();
+            assertThat(verdict.accepts(time - 10_000)).isFalse();
+        });
+    }
+
+    private Verdict submitDirectly() {
+        Rows none = new Rows(s.cluster.plan().inputWidth());
+        return s.cluster.engine(0).submit(new Submission("key", 1, none, new byte[0]));
     }
 
     private void restartWithClockErrors(long millis) {

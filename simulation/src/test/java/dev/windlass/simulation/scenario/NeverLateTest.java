@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Slowness;
@@ -298,6 +299,17 @@ class NeverLateTest {
             strike(Failure.CRASH, due - 1_000, true);
             restartAllLater();
             long downMillis = millisUntilIngestIsBack();
+            // Ingest may be back although some partition's state has two of its three copies on those nodes.
+            boolean[] needsThem = {false};
+            s.await("publish", () -> {
+                needsThem[0] |= s.clients
+                        .reader()
+                        .status(s.nodes - 1)
+                        .filter(status -> status.blockedBy().contains("could not reach enough nodes"))
+                        .isPresent();
+                return s.clients.reader().latest(s.nodes - 1).orElse(0L) >= window;
+            });
+            downMillis = needsThem[0] ? Math.max(downMillis, 20_000) : downMillis;
 
             // A request may meet both nodes, and if ingest has had to wait for them, the first just before their
             // return.
@@ -412,9 +424,13 @@ class NeverLateTest {
                     + (failure == Failure.CRASH ? RETRY_MILLIS : 3_400 + DETOUR_MILLIS);
             // Its return is seen up to a round later.
             int untilItIsBack = awayMillis - beforeDueMillis + 250 + DETOUR_MILLIS;
+            // A node that is cut off takes calls until it loses contact, and the last of them may cost a detour too.
+            long leastBound = failure == Failure.CUT_OFF_FROM_PEERS
+                    ? ClusterView.CONTACT_MILLIS + DETOUR_MILLIS + PUBLISH_MILLIS
+                    : 10_000;
             assertThat(lagMillis())
                     .as("the lag behind stragglers")
-                    .isLessThan(Math.max(10_000, Math.min(untilTheyEnd, untilItIsBack) + PUBLISH_MILLIS));
+                    .isLessThan(Math.max(leastBound, Math.min(untilTheyEnd, untilItIsBack) + PUBLISH_MILLIS));
             stragglers.join();
         });
     }

@@ -6,11 +6,13 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,66 +20,72 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest {
     private final Scenario s = new Scenario(1);
 
+    /** Until the clocks are set, nothing tells this from a stop of two days. */
     @Test
     @KnownBug(fails = "a record of the true time is accepted")
-    void threeVotersThatStartWithOneWrongClockMakeNoRecordLate() {
+    void clocksThatStayAheadAfterAStartMakeNoRecordLate() {
         s.nodes = 3;
         s.clock = ClockMode.WALL;
         s.run(() -> {
-            s.world.sleep(5_000);
-            restartWithClockErrors(Duration.ofDays(2));
-            restartWithClockErrors(Duration.ZERO);
-
-            long time = now();
-            assertThat(submit("key", recordAt(time)).accepts(time))
-                    .as("a record of the true time is accepted")
-                    .isTrue();
-        });
-    }
-
-    @Test
-    @KnownBug(fails = "a record of the true time is accepted")
-    void twoFastClocksAmongTheFirstThreeOfFiveNewVotersMakeNoRecordLate() {
-        s.clock = ClockMode.WALL;
-        s.runFromTheStart(() -> {
-            for (int node : s.cluster.nodes()) {
-                s.crash(s.cluster.process(node), node < 3 ? 100 : 20_000);
-                s.cluster.process(node).machine().setClockErrorMillis(node < 2 ? 3_600_000 : 0);
+            for (Duration error : List.of(Duration.ofDays(2), Duration.ZERO)) {
+                for (int node : s.cluster.nodes()) {
+                    s.crash(s.cluster.process(node), 100);
+                    s.cluster.process(node).machine().setClockErrorMillis(error.toMillis());
+                }
+                s.world.sleep(90_000);
             }
-            s.world.sleep(50_000);
 
-            long time = now();
-            assertThat(submit("key", recordAt(time)).accepts(time))
+            // The clients' own checks would stop the run before the bug's effect shows.
+            Rows none = new Rows(s.cluster.plan().inputWidth());
+            Verdict verdict = s.cluster.engine(0).submit(new Submission("key", 1, none, new byte[0]));
+            assertThat(verdict.accepts(s.clients.watermark().now()))
                     .as("a record of the true time is accepted")
                     .isTrue();
         });
     }
 
-    /** Two workers briefly lose each other, so that a call takes long although every node reports. */
+    /** The client loses a time-out and a retry at the node's address, where nothing can see it. */
+    @Test
+    @KnownBug(fails = "the retried record is accepted")
+    void aClientThatCallsALongRetiredNodeIsNotLate() {
+        s.nodes = 6;
+        s.clock = ClockMode.WALL;
+        s.run(() -> {
+            s.cluster.process(5).kill();
+            s.cluster.site().setLineup(new Lineup(s.nodes, Set.of(), Set.of(5), false), 0);
+            s.world.sleep(60_000);
+            long time = s.clients.watermark().now();
+            s.world.sleep(6_000);
+
+            assertThat(s.clients.writer().submitAt(time).accepts(time))
+                    .as("the retried record is accepted")
+                    .isTrue();
+        });
+    }
+
+    /** The disks are short for 3 s. */
     @Test
     @KnownBug(fails = "the queued record is accepted")
-    void aRecordQueuedBehindASlowCallForTheNextWindowIsNotLate() {
+    void aRecordQueuedBehindAPushedBackBatchForTheNextWindowIsNotLate() {
         s.clock = ClockMode.WALL;
         s.workload = new Sums(40, 1, 2, false);
-        s.windowMillis = 30_000;
-        s.grace = Duration.ofMillis(500);
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
         s.run(() -> {
-            s.world.sleep(20_000);
+            long now = s.clients.watermark().now();
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now) + 1);
+            s.world.sleep(end + 3_000 - now);
+            s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 20_000));
+            s.world.after(
+                    3_000_000,
+                    () -> s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 1 << 30)));
+            s.world.sleep(1_500);
             Writer writer = s.clients.newSlowestWriter();
-            List<Integer> workers = s.cluster.nodes().stream()
-                    .filter(node -> !node.equals(s.clients.status().coordinator()))
-                    .toList();
-            for (int turn = 0; turn < 20; turn++) {
-                long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now() + 5_000) + 1);
-                s.world.sleep(end + 400 - now());
-                s.cluster.site().topology().cut(workers, workers);
-                s.world.after(1_100_000, () -> s.cluster.site().topology().mend(workers, workers));
-                writer.submitAt(end);
+            writer.submitAt(LongStream.range(0, 250).map(_ -> end + 4_500).toArray());
 
-                assertThat(writer.submitAt(end - 1).accepts(end - 1))
-                        .as("the queued record is accepted")
-                        .isTrue();
-            }
+            assertThat(writer.submitAt(end - 1).accepts(end - 1))
+                    .as("the queued record is accepted")
+                    .isTrue();
         });
     }
 
@@ -107,28 +115,5 @@ class OpenBugsTest {
 
             s.clients.verify(windows);
         });
-    }
-
-    private void restartWithClockErrors(Duration error) {
-        for (int node : s.cluster.nodes()) {
-            s.crash(s.cluster.process(node), 100);
-            s.cluster.process(node).machine().setClockErrorMillis(error.toMillis());
-        }
-        s.world.sleep(30_000);
-    }
-
-    private Rows recordAt(long time) {
-        Rows record = new Rows(s.cluster.plan().inputWidth());
-        s.workload.addRecord(record, time, s.world.random());
-        return record;
-    }
-
-    /** Asks the engine directly, since the clients' own checks would stop the run before the bug's effect shows. */
-    private Verdict submit(String key, Rows records) {
-        return s.cluster.engine(0).submit(new Submission(key, 1, records, new byte[0]));
-    }
-
-    private long now() {
-        return s.clients.watermark().now();
     }
 }
