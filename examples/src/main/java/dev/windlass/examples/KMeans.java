@@ -32,10 +32,13 @@ public final class KMeans implements Job {
     /** A centre has settled once it moves by less than this share of its distance from the origin. */
     private static final double TOLERANCE = 1e-9;
 
+    /** Within this, no sum and no squared distance overflows. */
+    private static final double MAX_COORDINATE = 1e150;
+
     public record Point(double x, double y) {
         public Point {
-            if (!Double.isFinite(x) || !Double.isFinite(y)) {
-                throw new IllegalArgumentException("x and y must be finite");
+            if (!(Math.abs(x) <= MAX_COORDINATE && Math.abs(y) <= MAX_COORDINATE)) {
+                throw new IllegalArgumentException("x and y must be finite, and within 1e150 of 0");
             }
         }
 
@@ -56,6 +59,13 @@ public final class KMeans implements Job {
     private record Sum(double x, double y, long count) {
         Sum plus(Sum other) {
             return new Sum(x + other.x, y + other.y, count + other.count);
+        }
+
+        /** Rounding may take a mean past all of its points. */
+        Point mean() {
+            return new Point(
+                    Math.clamp(x / count, -MAX_COORDINATE, MAX_COORDINATE),
+                    Math.clamp(y / count, -MAX_COORDINATE, MAX_COORDINATE));
         }
     }
 
@@ -78,8 +88,14 @@ public final class KMeans implements Job {
                 loop.state(CENTRES),
                 loop.longSum());
 
-        loop.include(IntStream.range(0, k).boxed().toList())
-                .entry(lloyd::offerSeeds)
+        // Earlier windows may have had a larger k.
+        loop.include(IntStream.range(0, MAX_K).boxed().toList())
+                .entry(key -> {
+                    if (key.id() >= k && key.get(lloyd.place) != null) {
+                        key.clear(lloyd.place);
+                    }
+                    lloyd.offerSeeds(key);
+                })
                 .step(key -> {
                     if (key.round() % 2 == 0) {
                         lloyd.assign(key);
@@ -108,7 +124,7 @@ public final class KMeans implements Job {
             Point old = centre.get(place);
             Point now = old != null ? old : centre.received(seeds).getFirst().place();
             for (Sum sum : centre.received(sums)) {
-                now = new Point(sum.x() / sum.count(), sum.y() / sum.count());
+                now = sum.mean();
             }
             if (old != null
                     && centre.round() > 1

@@ -1,16 +1,31 @@
 package dev.windlass.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.windlass.examples.KMeans.Point;
 import dev.windlass.testkit.TestKit;
 import dev.windlass.testkit.TestRun;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KMeansTest {
+    @Test
+    void aPointWhoseSumsCouldOverflowIsInvalidAndTheLargestOthersAreAveraged() {
+        assertThatIllegalArgumentException().isThrownBy(() -> new Point(1e308, 0));
+
+        try (TestRun run = TestKit.of(new KMeans()).withParameter("k", 1).start()) {
+            run.publish(Collections.nCopies(1_000, new Point(1e150, -1e150)));
+
+            assertThat(run.read(KMeans.CENTRES).get(0).x()).isCloseTo(1e150, withinPercentage(1e-9));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void eachWindowGoesOnFromThePreviousCentres(boolean crash) {
