@@ -45,7 +45,7 @@ final class PackedRows implements RowView {
         size = (int) Varints.read(in);
         flags = in.get();
         starts = has(HAS_BYTES) ? startsOf(unpack(new PackedColumn(in, size), size)) : new int[0];
-        bytes = has(HAS_BYTES) ? new byte[starts[size]] : NO_BYTES;
+        bytes = has(HAS_BYTES) ? HeapGate.newBytes(starts[size]) : NO_BYTES;
         in.get(bytes);
         kinds = has(HAS_KINDS) ? unpack(new PackedColumn(in, size), size) : new long[0];
         kindSizes[0] = size - kinds.length;
@@ -141,7 +141,7 @@ final class PackedRows implements RowView {
     }
 
     private Rows unpack() {
-        long[] fields = new long[size * width];
+        long[] fields = HeapGate.newLongs(size * width);
         if (has(HAS_KINDS)) {
             unpackByKind(fields);
         } else {

@@ -68,7 +68,7 @@ public final class MemoryCopy {
      * The last record, until it is known how much of it counts. Dropped changes must not be applied even for a moment: they
      * may build on a dropped attempt at the baseline, whose rows were others.
      */
-    private @Nullable StateRecord held;
+    private @Nullable HeldRecord held;
 
     private record Unsettled(Version version, Anchor anchor, long journalBytes) {}
 
@@ -184,11 +184,14 @@ public final class MemoryCopy {
     /** Makes the state that of a version, at the journal's end. Whatever the journal has after that version is dropped. */
     public void endAt(Version version) {
         if (held != null) {
-            for (WindowChanges changes : held.windows()) {
-                if (changes.window() > baseline && !held.versionAfter(changes).isAfter(version)) {
-                    state.apply(changes, held.pass());
+            held.read(record -> {
+                for (WindowChanges changes : record.windows()) {
+                    if (changes.window() > baseline
+                            && !record.versionAfter(changes).isAfter(version)) {
+                        state.apply(changes, record.pass());
+                    }
                 }
-            }
+            });
             held = null;
         }
         rollBackTo(version);
@@ -266,9 +269,10 @@ public final class MemoryCopy {
         if (next.span().start() < end.position()) {
             throw new IllegalStateException("A copy that ends at " + end + " cannot take the record at " + next.span());
         }
-        StateRecord record = StateRecord.FORMAT.decode(next.bytes());
+        HeldRecord arrived = HeldRecord.of(next.bytes());
+        StateRecord record = arrived.outline();
         endAt(record.after());
-        held = record;
+        held = arrived;
         marks.add(record);
         note(record, next.span(), stamp, next.bytes().length);
     }

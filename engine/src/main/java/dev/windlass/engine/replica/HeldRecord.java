@@ -1,0 +1,74 @@
+package dev.windlass.engine.replica;
+
+import dev.windlass.api.HeapGate;
+import dev.windlass.engine.state.WindowChanges;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A record of a state journal that waits to be applied. Its owner had room for one window's changes, and a replay must do with the same.
+ * So a large record waits as it was stored, and only one is unpacked at a time.
+ *
+ * @param outline has all but the rows
+ */
+record HeldRecord(StateRecord outline, Supplier<StateRecord> whole) {
+    private static final long LARGE_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
+    /** Like the heap, it belongs to the process. */
+    private static final ReentrantLock LARGE_TURN = new ReentrantLock();
+
+    /** For compute threads. */
+    static HeldRecord of(byte[] stored) {
+        Supplier<StateRecord> unpack = () -> StateRecord.FORMAT.decode(stored);
+        try (Turn turn = new Turn()) {
+            StateRecord record = turn.during(unpack);
+            return new HeldRecord(withoutRows(record), turn.isLarge() ? unpack : () -> record);
+        }
+    }
+
+    /** For compute threads. The consumer must not keep the record. */
+    void read(Consumer<StateRecord> consumer) {
+        try (Turn turn = new Turn()) {
+            consumer.accept(turn.during(whole));
+        }
+    }
+
+    private static StateRecord withoutRows(StateRecord record) {
+        List<WindowChanges> windows = record.windows().stream()
+                .map(changes -> new WindowChanges(changes.window(), List.of(), List.of()))
+                .toList();
+        return new StateRecord(record.after(), record.pass(), windows, record.taken(), record.bytesBefore());
+    }
+
+    /** Only unpacking tells how large a record is, so the turn is taken on the way. */
+    private static final class Turn implements HeapGate, AutoCloseable {
+        private long unpackedBytes;
+
+        StateRecord during(Supplier<StateRecord> unpack) {
+            return ScopedValue.where(HeapGate.CURRENT, this).call(unpack::get);
+        }
+
+        boolean isLarge() {
+            return unpackedBytes >= LARGE_BYTES;
+        }
+
+        @Override
+        @SuppressWarnings("LockNotBeforeTry") // It is released by close().
+        public <T> T admit(long bytes, Supplier<T> maker) {
+            if (!isLarge() && unpackedBytes + bytes >= LARGE_BYTES) {
+                LARGE_TURN.lock();
+            }
+            unpackedBytes += bytes;
+            return maker.get();
+        }
+
+        @Override
+        public void close() {
+            if (isLarge()) {
+                LARGE_TURN.unlock();
+            }
+        }
+    }
+}
