@@ -45,8 +45,9 @@ public final class ClusterPlatform implements AutoCloseable {
 
     private ClusterPlatform(NodeConfig config, long pageBytes, MemoryAccount memory, EntryCheck check)
             throws IOException, InterruptedException {
-        config.tls().ifPresent(ZooKeeperTls::applyToProcess);
         KnownNodes known = config.known();
+        config.tls().ifPresent(tls -> tls.trust().follow(known));
+        config.tls().ifPresent(ZooKeeperTls::applyToProcess);
         // Its uptime must include the wait for the voters, in which this node turns clients away.
         ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
         try {

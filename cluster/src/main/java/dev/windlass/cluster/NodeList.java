@@ -5,8 +5,10 @@ import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One version of a cluster's list of nodes. Version 0 is the one that a node is started with. Later ones are agreed in
@@ -17,8 +19,10 @@ import java.util.stream.IntStream;
  * @param voterChanges how often the voters' number or addresses have changed
  * @param entries every node that there has ever been, by id
  * @param step the change that has been announced and has not begun
+ * @param formerHosts where nodes have been retired or replaced, the latest last
  */
-public record NodeList(long cluster, int version, int voterChanges, List<Entry> entries, Step step) {
+public record NodeList(
+        long cluster, int version, int voterChanges, List<Entry> entries, Step step, List<String> formerHosts) {
     public static final int MAX_NODES = 6_000;
     public static final StoredFormat<NodeList> FORMAT = new StoredFormat<>("list of nodes", NodeList.class, "NodeList");
 
@@ -55,7 +59,7 @@ public record NodeList(long cluster, int version, int voterChanges, List<Entry> 
         List<Entry> entries = nodes.stream()
                 .map(address -> address.equals(NodeAddress.NONE) ? Entry.RETIRED : new Entry(address, State.MEMBER))
                 .toList();
-        return new NodeList(cluster, 0, 0, entries, Step.NONE);
+        return new NodeList(cluster, 0, 0, entries, Step.NONE, List.of());
     }
 
     public int size() {
@@ -97,6 +101,15 @@ public record NodeList(long cluster, int version, int voterChanges, List<Entry> 
                 .filter(node -> is(node, state))
                 .boxed()
                 .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Tells whether a machine with these names has had nodes, and neither has one now nor is about to. */
+    public boolean hasLeft(List<String> names) {
+        Predicate<String> named = host -> names.stream().anyMatch(host::equalsIgnoreCase);
+        return formerHosts.stream().anyMatch(named)
+                && Stream.concat(addresses().stream(), addressesAfterStep().stream())
+                        .map(NodeAddress::host)
+                        .noneMatch(named);
     }
 
     public boolean isChanging() {

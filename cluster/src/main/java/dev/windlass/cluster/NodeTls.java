@@ -1,6 +1,7 @@
 package dev.windlass.cluster;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,18 +15,29 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 import org.apache.zookeeper.common.X509Util;
 
 /**
- * How a node proves itself to its peers, and whom it takes for one: every holder of a certificate from the cluster's
- * authority. Nodes need not be told apart, since any of them may write the metadata.
+ * How a node proves itself to its peers, and {@linkplain MemberTrust whom it takes for one}. Members need not be told apart,
+ * since any of them may write the metadata.
  *
  * @param authorityFile the authority's certificate, as PEM
  * @param identityFile this node's private key and certificate, as PEM
+ * @param context takes every certificate from the cluster's authority
+ * @param membersOnly takes the callers that {@code trust} does
  */
-public record NodeTls(Path authorityFile, Path identityFile, X509Certificate certificate, SSLContext context) {
+public record NodeTls(
+        Path authorityFile,
+        Path identityFile,
+        X509Certificate certificate,
+        X509KeyManager keys,
+        MemberTrust trust,
+        SSLContext context,
+        SSLContext membersOnly) {
     public static final String PROTOCOL = "TLSv1.3";
     public static final String CIPHER_SUITE = "TLS_AES_128_GCM_SHA256";
 
@@ -46,17 +58,36 @@ public record NodeTls(Path authorityFile, Path identityFile, X509Certificate cer
                     .map(X509Certificate.class::cast)
                     .toArray(X509Certificate[]::new);
             chain[0].checkValidity();
-            ((X509TrustManager) trust.getTrustManagers()[0]).checkClientTrusted(chain, "UNKNOWN");
+            X509TrustManager authority = (X509TrustManager) trust.getTrustManagers()[0];
+            MemberTrust members = new MemberTrust(authority, chain[0]);
+            members.checkClientTrusted(chain, "UNKNOWN");
 
-            SSLContext context = SSLContext.getInstance(PROTOCOL);
-            context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-            return new NodeTls(authorityFile.toAbsolutePath(), identityFile.toAbsolutePath(), chain[0], context);
+            return new NodeTls(
+                    authorityFile.toAbsolutePath(),
+                    identityFile.toAbsolutePath(),
+                    chain[0],
+                    (X509KeyManager) keys.getKeyManagers()[0],
+                    members,
+                    contextOf(keys, authority),
+                    contextOf(keys, members));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(
                     "%s is not a key with a valid certificate from %s: %s"
                             .formatted(identityFile, authorityFile, e.getMessage()),
                     e);
         }
+    }
+
+    private static SSLContext contextOf(KeyManagerFactory keys, TrustManager trust) throws GeneralSecurityException {
+        SSLContext context = SSLContext.getInstance(PROTOCOL);
+        context.init(keys.getKeyManagers(), new TrustManager[] {trust}, null);
+        return context;
+    }
+
+    /** Tells whether the caller on a socket from {@link #unboundListener} has left the cluster. */
+    public boolean hasLeft(Socket accepted) throws IOException {
+        return trust.hasLeft(
+                (X509Certificate) ((SSLSocket) accepted).getSession().getPeerCertificates()[0]);
     }
 
     public SSLEngine connectingEngine() {
@@ -74,6 +105,7 @@ public record NodeTls(Path authorityFile, Path identityFile, X509Certificate cer
         return socket;
     }
 
+    /** Takes callers that have left too, so that they can be told. */
     SSLServerSocket unboundListener() throws IOException {
         SSLServerSocket listener =
                 (SSLServerSocket) context.getServerSocketFactory().createServerSocket();
@@ -82,7 +114,7 @@ public record NodeTls(Path authorityFile, Path identityFile, X509Certificate cer
     }
 
     private SSLEngine engine(boolean connecting) {
-        SSLEngine engine = context.createSSLEngine();
+        SSLEngine engine = membersOnly.createSSLEngine();
         engine.setUseClientMode(connecting);
         engine.setSSLParameters(mutual());
         return engine;

@@ -74,7 +74,7 @@ class ForeignDirectoryTest {
         // The earlier cluster also has a list of nodes with a higher version.
         NodeList first = config(EARLIER, 2, 5).known().list();
         new NodeListFile(directory(EARLIER, 2))
-                .write(new NodeList(first.cluster(), 7, 0, first.entries(), NodeList.Step.NONE));
+                .write(new NodeList(first.cluster(), 7, 0, first.entries(), NodeList.Step.NONE, List.of()));
         Map<Path, Integer> before = fingerprints(directory(EARLIER, 2).resolve("metadata"));
 
         List<Node> nodes = start(LATER, LATER, EARLIER, LATER, LATER);
@@ -195,7 +195,7 @@ class ForeignDirectoryTest {
     void aVoterOnANewDiskIsToldOfItsClusterThoughAllThePeersThatItKnowsHaveMoved() throws Exception {
         List<NodeAddress> all = config(LATER, 0, 5).nodes();
         List<NodeAddress> present = List.of(all.get(0), all.get(3), all.get(4));
-        NodeList agreed = new NodeList(42, 6, 3, NodeList.first(present).entries(), NodeList.Step.NONE);
+        NodeList agreed = new NodeList(42, 6, 3, NodeList.first(present).entries(), NodeList.Step.NONE, List.of());
         UUID cluster = UUID.randomUUID();
         Path peer = Files.createDirectories(directory(LATER, 1));
         new NodeListFile(peer).write(agreed);
@@ -241,7 +241,7 @@ class ForeignDirectoryTest {
     void aVoterWhoseListIsDamagedTakesThatOfTheOtherTwoAtAStartOfAll() throws Exception {
         createBoth(3);
         NodeList first = config(LATER, 0, 3).known().list();
-        NodeList changed = new NodeList(first.cluster(), 1, 1, first.entries(), NodeList.Step.NONE);
+        NodeList changed = new NodeList(first.cluster(), 1, 1, first.entries(), NodeList.Step.NONE, List.of());
         List<Node> before = start(LATER, LATER, LATER);
         for (Node node : before) {
             node.platform();

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
@@ -92,6 +93,14 @@ final class GateServer implements Closeable {
         out.write(Greeting.of(config, caller.sender(), Port.BOOT_GATE));
         out.flush();
         caller.requireSameCluster(config);
+        if (config.tls().isPresent() && config.tls().get().hasLeft(socket)) {
+            // The list shows it that it has left. Among silent peers it would wait for good, or found another cluster.
+            if (question instanceof GateQuestion.ExchangeLists) {
+                PeerCalls.answerLists(new GateQuestion.ExchangeLists(null), Optional.empty(), out, config.known());
+                out.flush();
+            }
+            throw new ProtocolException("its certificate is for a host that has left the cluster");
+        }
         if (!(question instanceof GateQuestion.ExchangeLists)) {
             caller.requireSameList(config);
         }

@@ -4,6 +4,10 @@ import dev.windlass.cluster.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
@@ -14,10 +18,34 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /** Mutual TLS on ZooKeeper's client, quorum and election ports. */
 public final class ZooKeeperTls {
+    /** ZooKeeper makes the two classes below by their names, so they can be given nothing. */
+    private static final AtomicReference<NodeTls> OF_PROCESS = new AtomicReference<>();
+
+    /** Says who may call the client port. */
+    public static final class Clients extends X509AuthenticationProvider {
+        public Clients() {
+            super(ofProcess().trust(), ofProcess().keys());
+        }
+    }
+
+    /** Says who may call the quorum and election ports. */
+    public static final class Peers implements Supplier<SSLContext> {
+        @Override
+        public SSLContext get() {
+            return ofProcess().membersOnly();
+        }
+    }
+
     private ZooKeeperTls() {}
+
+    private static NodeTls ofProcess() {
+        return Objects.requireNonNull(OF_PROCESS.get());
+    }
 
     /** ZooKeeper takes all this from system properties, so it holds for every server and client in the process. */
     public static void applyToProcess(NodeTls tls) {
+        OF_PROCESS.set(tls);
+        System.setProperty("zookeeper.ssl.quorum.context.supplier.class", Peers.class.getName());
         for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
             System.setProperty(prefix + "keyStore.location", tls.identityFile().toString());
             System.setProperty(prefix + "keyStore.type", "PEM");
@@ -35,9 +63,7 @@ public final class ZooKeeperTls {
         System.setProperty(ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
         System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
 
-        // A server that is told its provider reads the keys once, and not for each connection.
-        System.setProperty(
-                ProviderRegistry.AUTHPROVIDER_PROPERTY_PREFIX + "x509", X509AuthenticationProvider.class.getName());
+        System.setProperty(ProviderRegistry.AUTHPROVIDER_PROPERTY_PREFIX + "x509", Clients.class.getName());
         System.setProperty("zookeeper.ssl.authProvider", "x509");
 
         // During an election all nodes keep knocking, and the voters have no time for their handshakes.

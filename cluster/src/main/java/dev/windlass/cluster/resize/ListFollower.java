@@ -136,11 +136,14 @@ public final class ListFollower implements AutoCloseable {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         NodeList list = random.nextBoolean() ? known.list() : known.configured();
         int peer = random.nextInt(list.size());
-        if (peer == config.id() || list.addressOf(peer).equals(NodeAddress.NONE)) {
+        NodeAddress address = list.addressOf(peer);
+        if (peer == config.id()
+                || address.equals(NodeAddress.NONE)
+                || known.list().hasLeft(List.of(address.host()))) {
             return;
         }
         try {
-            PeerCalls.exchangeLists(config, peer, list.addressOf(peer)).adoptList(known);
+            PeerCalls.exchangeLists(config, peer, address).adoptList(known);
         } catch (OtherClusterException _) {
             departIfOutOfPlace();
         } catch (IOException e) {

@@ -8,6 +8,7 @@ import dev.windlass.cluster.NodeList.State;
 import dev.windlass.cluster.NodeList.Step;
 import dev.windlass.engine.EngineSettings;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +20,8 @@ final class Steps {
      * one. And the ledgers of one or two nodes have too few copies.
      */
     private static final int MIN_NODES = 3;
+
+    private static final int MAX_FORMER_HOSTS = 2_000;
 
     private Steps() {}
 
@@ -117,7 +120,24 @@ final class Steps {
                 .toList()
                 .equals(list.electorate().voters());
         int voterChanges = list.voterChanges() + (sameVoters ? 0 : 1);
-        return new NodeList(list.cluster(), list.version() + 1, voterChanges, List.copyOf(entries), step);
+        return new NodeList(
+                list.cluster(),
+                list.version() + 1,
+                voterChanges,
+                List.copyOf(entries),
+                step,
+                formerHosts(list, entries));
+    }
+
+    /** The oldest are forgotten, so that the list stays within the size of a value in the metadata. */
+    private static List<String> formerHosts(NodeList list, List<Entry> entries) {
+        LinkedHashSet<String> hosts = new LinkedHashSet<>(list.formerHosts());
+        for (int id = 0; id < list.size(); id++) {
+            if (!list.addressOf(id).equals(entries.get(id).address())) {
+                hosts.addLast(list.addressOf(id).host());
+            }
+        }
+        return hosts.stream().skip(Math.max(0, hosts.size() - MAX_FORMER_HOSTS)).toList();
     }
 
     private static int indexOrSize(NodeList list, NodeAddress address) {

@@ -82,6 +82,6 @@ class RetirementTest {
                 .mapToObj(node -> new NodeList.Entry(
                         list.addressOf(node), LEAVERS.contains(node) ? NodeList.State.RETIRING : NodeList.State.MEMBER))
                 .toList();
-        return new NodeList(list.cluster(), 1, 0, entries, NodeList.Step.NONE);
+        return new NodeList(list.cluster(), 1, 0, entries, NodeList.Step.NONE, List.of());
     }
 }

@@ -116,7 +116,7 @@ class ElectorateTest {
 
     private static NodeList after(NodeConfig config, List<NodeAddress> nodes) {
         return new NodeList(
-                config.known().list().cluster(), 1, 1, NodeList.first(nodes).entries(), NodeList.Step.NONE);
+                config.known().list().cluster(), 1, 1, NodeList.first(nodes).entries(), NodeList.Step.NONE, List.of());
     }
 
     private List<NodeAddress> addresses(int... places) {

@@ -10,12 +10,9 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.cert.CertificateParsingException;
-import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,7 +37,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** One cluster's certificate authority. Whoever holds a certificate from it is a node. */
+/** One cluster's certificate authority. Whoever holds a certificate from it can be a node. */
 record Authority(PrivateKey key, X509CertificateHolder certificate) {
     private static final Duration LIFETIME = Duration.ofDays(20 * 365);
 
@@ -70,18 +67,6 @@ record Authority(PrivateKey key, X509CertificateHolder certificate) {
                 return new Authority(keys.getPrivateKey(key), certificate);
             }
             throw new IOException("The authority's file does not hold a private key and then a certificate");
-        }
-    }
-
-    /** Returns the host names and addresses that a certificate is for. */
-    static List<String> hostNames(X509Certificate certificate) throws IOException {
-        try {
-            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-            return names == null
-                    ? List.of()
-                    : names.stream().map(name -> String.valueOf(name.get(1))).toList();
-        } catch (CertificateParsingException e) {
-            throw new IOException(e);
         }
     }
 

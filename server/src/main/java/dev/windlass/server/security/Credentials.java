@@ -2,6 +2,7 @@ package dev.windlass.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.cluster.MemberTrust;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.server.text.Addresses;
 import java.io.IOException;
@@ -54,7 +55,8 @@ public record Credentials(Path root) {
             byte[] firstTokens = firstTokens().toJson();
             DurableFiles.replace(authorityFile(), authority.publicPem().getBytes(UTF_8));
             for (String host : hosts) {
-                List<String> names = Stream.concat(Stream.of(host, "localhost", "127.0.0.1"), sharedNames.stream())
+                List<String> names = Stream.of(List.of(host), MemberTrust.LOOPBACK_NAMES, sharedNames)
+                        .flatMap(List::stream)
                         .distinct()
                         .toList();
                 Path folder = Files.createDirectories(folderOf(host), OWNER_ONLY);

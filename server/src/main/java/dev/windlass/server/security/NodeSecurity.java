@@ -1,5 +1,6 @@
 package dev.windlass.server.security;
 
+import dev.windlass.cluster.MemberTrust;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.memory.Use;
@@ -51,7 +52,7 @@ public final class NodeSecurity implements Guard {
         Path tokensFile = folder.resolve(Credentials.FIRST_TOKENS);
         this.tls = NodeTls.load(folder.resolve(Credentials.AUTHORITY), folder.resolve(Credentials.IDENTITY));
         this.firstTokens = TokenList.fromJson(Files.readAllBytes(tokensFile), tokensFile.toString());
-        List<String> names = Authority.hostNames(tls.certificate());
+        List<String> names = MemberTrust.hostNames(tls.certificate());
         if (names.stream().noneMatch(host::equalsIgnoreCase)) {
             throw new IOException("%s is for %s, but this node is %s in --nodes"
                     .formatted(tls.identityFile(), String.join(", ", names), host));

@@ -8,6 +8,7 @@ import dev.windlass.cluster.disk.NodeListFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ class LocalNodesTest {
 
     private void store(Path data, UUID cluster, int version) throws IOException {
         new ClusterStamp(Files.createDirectories(data)).write(cluster);
-        new NodeListFile(data).write(new NodeList(first.cluster(), version, 0, first.entries(), NodeList.Step.NONE));
+        new NodeListFile(data)
+                .write(new NodeList(first.cluster(), version, 0, first.entries(), NodeList.Step.NONE, List.of()));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.windlass.cluster.MemberTrust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,8 @@ class CredentialsTest {
                 .content()
                 .contains(Secrets.hash(token))
                 .doesNotContain(token);
-        assertThat(Authority.hostNames(new NodeSecurity(added, "10.0.0.2").tls().certificate()))
+        assertThat(MemberTrust.hostNames(
+                        new NodeSecurity(added, "10.0.0.2").tls().certificate()))
                 .containsExactly("10.0.0.2", "localhost", "127.0.0.1", "balancer.test");
         for (Path secret :
                 List.of(added.resolve(Credentials.IDENTITY), credentials.root().resolve("ca-key.pem"))) {

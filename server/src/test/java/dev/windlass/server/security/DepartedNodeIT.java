@@ -1,22 +1,26 @@
 package dev.windlass.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Login;
+import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
-import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.cluster.disk.NodeListFile;
+import dev.windlass.cluster.metadata.PeerCalls;
 import dev.windlass.ports.FreePorts;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
+import dev.windlass.server.text.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -30,7 +34,7 @@ class DepartedNodeIT {
     private static final String LEAVING = "127.0.0.2";
 
     private final List<Launch> nodes = new ArrayList<>();
-    private final int port = FreePorts.forNodes(4);
+    private final int port = FreePorts.forNodes(5);
 
     @TempDir
     private Path directory;
@@ -42,8 +46,7 @@ class DepartedNodeIT {
     }
 
     @Test
-    @KnownBug(fails = "the departed host gets a session of the metadata")
-    void theCertificateOfAHostThatHasLeftIsRefused() throws IOException {
+    void theCertificateOfAHostThatHasLeftIsRefusedUntilItIsBack() throws IOException {
         Credentials credentials = new Credentials(directory.resolve("credentials"));
         credentials.issue(List.of(STAYING, LEAVING), List.of(), Duration.ofDays(365));
         Caller admin = new Caller(port, Login.toLocalCluster(directory));
@@ -53,19 +56,33 @@ class DepartedNodeIT {
         }
         awaitSettled(admin);
 
-        String newcomer = address(STAYING, 3);
-        RunningCluster.await(
-                "the step",
-                () -> admin.post("/v1/nodes/replace", "{\"id\": 2, \"address\": \"" + newcomer + "\"}")
-                                .status()
-                        == 200);
-        start(2, List.of(first.get(0), first.get(1), newcomer), credentials);
-        awaitSettled(admin);
-        RunningCluster.await("a session for a member", () -> getsSession(credentials.folderOf(STAYING)));
+        List<String> later = List.of(first.get(0), first.get(1), address(STAYING, 3));
+        replaceLast(admin, later, credentials);
+        NodeConfig caller =
+                new NodeConfig(0, first.stream().map(Addresses::parseOrNone).toList(), directory, STAYING);
+        caller.known()
+                .adopt(new NodeListFile(directory.resolve("node-0")).read().orElseThrow());
+        InternalPorts ports = new InternalPorts(caller, credentials);
 
-        assertThat(IntStream.range(0, 20).anyMatch(_ -> getsSession(credentials.folderOf(LEAVING))))
-                .as("the departed host gets a session of the metadata")
-                .isFalse();
+        assertThat(ports.servedTo(InternalPorts.contextOf(credentials.folderOf(STAYING))))
+                .hasSize(Port.values().length - 1);
+        assertThat(ports.servedTo(InternalPorts.contextOf(credentials.folderOf(LEAVING))))
+                .containsExactly(Port.BOOT_GATE);
+        NodeTls departed = new NodeSecurity(credentials.folderOf(LEAVING), LEAVING).tls();
+        NodeConfig intruder = new NodeConfig(0, caller.known(), directory, LEAVING, Optional.of(departed));
+        assertThat(PeerCalls.exchangeLists(intruder, 1, caller.nodes().get(1)).list())
+                .isPresent();
+        assertThatThrownBy(() -> PeerCalls.restart(intruder, 1)).isInstanceOf(IOException.class);
+
+        replaceLast(admin, List.of(first.get(0), first.get(1), address(LEAVING, 4)), credentials);
+    }
+
+    private void replaceLast(Caller admin, List<String> addresses, Credentials credentials) throws IOException {
+        String step = "{\"id\": 2, \"address\": \"" + addresses.getLast() + "\"}";
+        RunningCluster.await(
+                "the step", () -> admin.post("/v1/nodes/replace", step).status() == 200);
+        start(2, addresses, credentials);
+        awaitSettled(admin);
     }
 
     private String address(String host, int place) {
@@ -95,14 +112,5 @@ class DepartedNodeIT {
                 return false;
             }
         });
-    }
-
-    private boolean getsSession(Path folder) {
-        try {
-            NodeTls tls = NodeTls.load(folder.resolve(Credentials.AUTHORITY), folder.resolve(Credentials.IDENTITY));
-            return InternalPorts.opensMetadataSession(port, tls.context());
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

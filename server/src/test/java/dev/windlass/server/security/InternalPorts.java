@@ -3,7 +3,6 @@ package dev.windlass.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cluster.Greeting;
-import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
@@ -22,6 +21,7 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -51,22 +51,43 @@ final class InternalPorts {
     private static final int BOOKIE_NO_SUCH_LEDGER = 1;
     private static final int PATIENCE_MILLIS = 60_000;
 
-    private final RunningCluster cluster;
     private final NodeConfig caller;
     private final Path folder;
     private final SSLContext member;
 
     InternalPorts(RunningCluster cluster, int nodes) throws IOException {
-        this.cluster = cluster;
-        this.caller = NodeConfig.onLoopback(0, nodes, cluster.port(), Path.of("unused"));
-        this.folder = new Credentials(cluster.directory().resolve("data/credentials")).folderOf("127.0.0.1");
-        this.member = NodeTls.load(folder.resolve(Credentials.AUTHORITY), folder.resolve(Credentials.IDENTITY))
+        this(
+                NodeConfig.onLoopback(0, nodes, cluster.port(), Path.of("unused")),
+                new Credentials(cluster.directory().resolve("data/credentials")));
+    }
+
+    /** All nodes in the caller's list must be on 127.0.0.1. */
+    InternalPorts(NodeConfig caller, Credentials credentials) throws IOException {
+        this.caller = caller;
+        this.folder = credentials.folderOf("127.0.0.1");
+        this.member = contextOf(folder);
+    }
+
+    static SSLContext contextOf(Path folder) throws IOException {
+        return NodeTls.load(folder.resolve(Credentials.AUTHORITY), folder.resolve(Credentials.IDENTITY))
                 .context();
     }
 
-    void checkAll() throws IOException {
+    /** Returns the ports that answer a request. */
+    List<Port> servedTo(SSLContext tls) throws IOException {
+        int node = findZooKeeperLeader();
+        List<Port> served = new ArrayList<>();
+        for (Port port : Port.values()) {
+            if (port != Port.HTTP && isServed(node, port, tls)) {
+                served.add(port);
+            }
+        }
+        return served;
+    }
+
+    void checkAll(RunningCluster cluster) throws IOException {
         SSLContext anonymous = cluster.login().tls();
-        SSLContext foreign = foreign();
+        SSLContext foreign = foreign(cluster.directory());
         int node = findZooKeeperLeader();
         for (Port port : Port.values()) {
             if (port != Port.HTTP) {
@@ -83,17 +104,6 @@ final class InternalPorts {
                         .as("%s as a member", port)
                         .isTrue();
             }
-        }
-    }
-
-    /** Tells whether the voter of the node at that HTTP port answers a request for a session. */
-    static boolean opensMetadataSession(int httpPort, SSLContext tls) throws IOException {
-        int port = new NodeAddress("127.0.0.1", httpPort).port(Port.ZOOKEEPER_CLIENT);
-        try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
-            plain.setSoTimeout(PATIENCE_MILLIS);
-            Socket socket = upgrade(plain, tls);
-            socket.getOutputStream().write(OPEN_SESSION);
-            return isAnswered(socket);
         }
     }
 
@@ -157,7 +167,8 @@ final class InternalPorts {
                         .putInt(-1);
             // Asks who leads, as the observer 99.
             case ZOOKEEPER_ELECTION -> {
-                byte[] address = ("127.0.0.1:" + (cluster.port() + Port.PER_NODE - 1)).getBytes(StandardCharsets.UTF_8);
+                byte[] address = ("127.0.0.1:" + (caller.self().basePort() + Port.PER_NODE - 1))
+                        .getBytes(StandardCharsets.UTF_8);
                 request.putLong(-65_536).putLong(99).putInt(address.length).put(address);
                 request.putInt(40).put(new byte[40]);
             }
@@ -201,8 +212,8 @@ final class InternalPorts {
     }
 
     /** Trusts this cluster, so that it is the node that ends the handshake. */
-    private SSLContext foreign() throws IOException {
-        Credentials other = new Credentials(cluster.directory().resolve("other-cluster"));
+    private SSLContext foreign(Path directory) throws IOException {
+        Credentials other = new Credentials(directory.resolve("other-cluster"));
         other.issue(List.of("127.0.0.1"), List.of(), Duration.ofDays(1));
         try {
             String identity =

@@ -189,7 +189,7 @@ class SecuredClusterIT {
 
     @Test
     void everyInternalPortServesOnlyTheClustersCertificates() throws IOException {
-        new InternalPorts(cluster, NODES).checkAll();
+        new InternalPorts(cluster, NODES).checkAll(cluster);
     }
 
     @Test

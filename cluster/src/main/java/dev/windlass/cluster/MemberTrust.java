@@ -1,0 +1,72 @@
+package dev.windlass.cluster;
+
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/** Trusts a caller with a certificate from the cluster's authority, unless its host has left the cluster. */
+public final class MemberTrust implements X509TrustManager {
+    /** Every certificate has these after its own host, for clients on the same machine. */
+    public static final List<String> LOOPBACK_NAMES = List.of("localhost", "127.0.0.1");
+
+    private final X509TrustManager authority;
+    private final X509Certificate own;
+    private volatile @Nullable KnownNodes known;
+
+    MemberTrust(X509TrustManager authority, X509Certificate own) {
+        this.authority = authority;
+        this.own = own;
+    }
+
+    /** Returns the host names and addresses that a certificate is for. */
+    public static List<String> hostNames(X509Certificate certificate) {
+        try {
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return names == null
+                    ? List.of()
+                    : names.stream().map(name -> String.valueOf(name.get(1))).toList();
+        } catch (CertificateParsingException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    /** Goes by a node's latest list from now on. Call it before any port is open. */
+    void follow(KnownNodes nodes) {
+        known = nodes;
+    }
+
+    public boolean hasLeft(X509Certificate caller) {
+        KnownNodes nodes = known;
+        List<String> names = hostNames(caller);
+        Stream<String> further = names.stream().skip(1).filter(name -> !LOOPBACK_NAMES.contains(name));
+        return nodes != null
+                && !caller.equals(own)
+                && nodes.list()
+                        .hasLeft(Stream.concat(names.stream().limit(1), further).toList());
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        authority.checkClientTrusted(chain, authType);
+        if (hasLeft(chain[0])) {
+            throw new CertificateException("Its certificate is for %s, which has left the cluster"
+                    .formatted(hostNames(chain[0]).getFirst()));
+        }
+    }
+
+    /** A node that has left must still be told so. */
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        authority.checkServerTrusted(chain, authType);
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+        return authority.getAcceptedIssuers();
+    }
+}
