@@ -96,7 +96,8 @@ final class GateServer implements Closeable {
         if (config.tls().isPresent() && config.tls().get().hasLeft(socket)) {
             // The list shows it that it has left. Among silent peers it would wait for good, or found another cluster.
             if (question instanceof GateQuestion.ExchangeLists) {
-                PeerCalls.answerLists(new GateQuestion.ExchangeLists(null), Optional.empty(), out, config.known());
+                var nothingOffered = new GateQuestion.ExchangeLists(null, false);
+                PeerCalls.answerLists(nothingOffered, Optional.empty(), out, config.known());
                 out.flush();
             }
             throw new ProtocolException("its certificate is for a host that has left the cluster");
