@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
@@ -96,8 +95,7 @@ final class GateServer implements Closeable {
         if (config.tls().isPresent() && config.tls().get().hasLeft(socket)) {
             // The list shows it that it has left. Among silent peers it would wait for good, or found another cluster.
             if (question instanceof GateQuestion.ExchangeLists) {
-                var nothingOffered = new GateQuestion.ExchangeLists(null, false);
-                PeerCalls.answerLists(nothingOffered, Optional.empty(), out, config.known());
+                PeerCalls.introduce(out, config.known());
                 out.flush();
             }
             throw new ProtocolException("its certificate is for a host that has left the cluster");

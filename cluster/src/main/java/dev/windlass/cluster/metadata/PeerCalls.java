@@ -79,6 +79,10 @@ public final class PeerCalls {
                 .filter(list -> list.cluster() == known.list().cluster()
                         || (known.list().version() == 0 && caller.cluster().isPresent() && known.isListed(list)));
         new Introduction(caller, offered, question.unconfirmed(), false).adoptList(known);
+        introduce(out, known);
+    }
+
+    static void introduce(DataOutputStream out, KnownNodes known) throws IOException {
         NodeList own = known.list();
         INTRODUCTION.write(out, new Reply(unlessFirst(own), known.isWaitingToJoin(), !known.isConfirmed(own)));
     }
