@@ -5,8 +5,7 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 ## Storage and changes of nodes
 
 - Seen once: with all three disks of three empty, `blocked_by` says "Not enough non-faulty bookies available", and names no disk.
-- State ledgers pile up with restarts. The voters' catalog, and the totals of kept windows, are in no budget.
-- A retirement for which the others lack memory is not refused.
+- The voters' catalog, and the totals of kept windows, are in no budget.
 
 ## Closing
 

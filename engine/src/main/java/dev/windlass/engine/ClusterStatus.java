@@ -2,6 +2,7 @@ package dev.windlass.engine;
 
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Bottleneck;
+import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,8 @@ public record ClusterStatus(
      * @param detail what it is busy with, or what is wrong
      * @param slow why it is excluded as slow, if it is
      * @param release the one that it runs, if it answers
+     * @param copies the state of its ledgers, which count as being repaired if it does not answer
+     * @param pageCapacityBytes what it can spend on state, or 0 if that is not known
      */
     public record NodeStatus(
             int id,
@@ -89,12 +92,16 @@ public record ClusterStatus(
             int partitions,
             String detail,
             @Nullable Bottleneck slow,
-            @Nullable String release) {
+            @Nullable String release,
+            Ledgers.Copies copies,
+            long pageCapacityBytes) {
+        public static final String DISK_FULL = "has a full disk";
+
         /** The detail of a node that has been told to stop. It still holds all its copies. */
         public static final String STOPPING = "is handing over its partitions before it stops";
 
         public NodeStatus(int id, NodeState state, int partitions, String detail) {
-            this(id, state, partitions, detail, null, null);
+            this(id, state, partitions, detail, null, null, Ledgers.Copies.REPAIRING, 0);
         }
     }
 

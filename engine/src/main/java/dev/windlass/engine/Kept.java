@@ -12,7 +12,11 @@ public record Kept(long firstWindow, long firstInput) {
 
     /** Returns what the settings ask to keep once a window is published. */
     public static Kept by(EngineSettings settings, long published) {
-        return ALL.and(new Kept(published - settings.keptWindows() + 1, published - settings.keptInputWindows() + 1));
+        return by(Keeping.of(settings), published);
+    }
+
+    public static Kept by(Keeping keeping, long published) {
+        return ALL.and(new Kept(published - keeping.windows() + 1, published - keeping.linkWindows() + 1));
     }
 
     /** Returns what both keep. */

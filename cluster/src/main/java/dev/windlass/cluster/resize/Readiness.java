@@ -5,10 +5,18 @@ import dev.windlass.cluster.NodeList.Newcomer;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.ClusterStatus.NodeStatus;
+import dev.windlass.engine.budget.Layout;
+import dev.windlass.engine.budget.MemoryForecast;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.platform.Ledgers.Copies;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Judges whether the cluster is fit for its announced step. */
 record Readiness(NodeList list, ClusterStatus status) {
@@ -22,12 +30,7 @@ record Readiness(NodeList list, ClusterStatus status) {
                     + new TreeSet<>(list.nodes(NodeList.State.RETIRING)) + " to move");
         }
         if (!list.isChanging()) {
-            return status.fullyReplicated()
-                    ? status.nodes().stream()
-                            .filter(node -> node.detail().equals(NodeStatus.STOPPING))
-                            .findFirst()
-                            .map(node -> "node " + node.id() + " to start again")
-                    : obstacle().or(() -> Optional.of("all nodes to answer"));
+            return obstacleToRestart().or(() -> fullDisks().findFirst().map(Readiness::forRoom));
         }
         String newcomers = list.step().newcomers().stream()
                 .map(newcomer -> "node " + newcomer.id() + " to start at " + newcomer.address())
@@ -35,9 +38,28 @@ record Readiness(NodeList list, ClusterStatus status) {
         return obstacle().or(() -> Optional.of(newcomers.isEmpty() ? "the retirement to begin" : newcomers));
     }
 
+    /** A restart takes no copy away, and may be the remedy for full disks, so those do not hold it up. */
+    Optional<String> obstacleToRestart() {
+        if (list.isChanging()) {
+            return waitingFor();
+        }
+        Optional<String> stopping = status.nodes().stream()
+                .filter(node -> node.detail().equals(NodeStatus.STOPPING))
+                .findFirst()
+                .map(node -> "node " + node.id() + " to start again");
+        if (status.fullyReplicated()) {
+            return stopping;
+        }
+        return obstacle()
+                .or(() -> stopping)
+                .or(() -> Optional.of("all nodes to answer")
+                        .filter(_ -> fullDisks().findAny().isEmpty()));
+    }
+
     /**
      * A step needs every node to be up and checked, apart from those that it takes away. Adding takes no copy away, and is the
-     * remedy for nodes that lack disk or memory, so it needs them only to answer.
+     * remedy for nodes that lack disk or memory, so it needs them only to answer. A full disk keeps its copies, so it holds nothing up, unless
+     * two of them might be all that a running node leaves when it is replaced.
      */
     Optional<String> obstacle() {
         if (status.coordinator() == null) {
@@ -53,11 +75,45 @@ record Readiness(NodeList list, ClusterStatus status) {
                 : leavers;
         boolean stalled = list.size() == NODES_WITHOUT_SPARE && going.stream().anyMatch(this::isDown);
         boolean adding = !going.isEmpty() && going.stream().allMatch(id -> id >= list.size());
+        Predicate<NodeStatus> stays = node -> !going.contains(node.id());
+        boolean replacingRunning =
+                leavers.isEmpty() && !adding && !going.stream().allMatch(this::isDown);
+        boolean canStore = canStore();
         return status.nodes().stream()
-                .filter(node -> !going.contains(node.id()))
-                .filter(node -> (stalled || adding) ? node.state() == NodeState.DOWN : node.state() != NodeState.UP)
+                .filter(stays)
+                .filter(node -> (stalled || adding) ? node.state() == NodeState.DOWN : !isFit(node, canStore))
                 .findFirst()
-                .map(node -> "node " + node.id() + ", which " + node.detail());
+                .map(node -> "node " + node.id() + ", which " + node.detail())
+                .or(() -> fullDisks()
+                        .filter(stays)
+                        .skip(1)
+                        .findFirst()
+                        .filter(_ -> replacingRunning)
+                        .map(Readiness::forRoom));
+    }
+
+    /** Returns how full the fullest node would be without some others, if writes would then be refused. Dead nodes have left already. */
+    Optional<Room> shortageWithout(List<Integer> leavers) {
+        List<NodeStatus> staying = status.nodes().stream()
+                .filter(node -> !leavers.contains(node.id()))
+                .toList();
+        int partitions =
+                status.nodes().stream().mapToInt(NodeStatus::partitions).sum();
+        Optional<NodeStatus> smallest = staying.stream()
+                .filter(node -> node.partitions() > 0 && node.pageCapacityBytes() > 0)
+                .min(Comparator.comparingLong(NodeStatus::pageCapacityBytes));
+        if (smallest.isEmpty() || leavers.stream().allMatch(this::isDown)) {
+            return Optional.empty();
+        }
+        double growth = (double) Layout.mostAfterLoss(partitions, staying.size())
+                / Layout.mostAfterLoss(partitions, status.nodes().size());
+        long limitBytes = (long) (smallest.get().pageCapacityBytes() * MemoryForecast.LIMIT_SHARE);
+        return status.reserves().rooms().stream()
+                .filter(room -> room.resource() == Resource.MEMORY)
+                .map(room -> new Room(
+                        Resource.MEMORY, smallest.get().id(), Math.round(room.neededBytes() * growth), limitBytes))
+                .filter(room -> growth > 1 && room.share() > 1)
+                .findFirst();
     }
 
     boolean hasHandedOverWork(int id) {
@@ -66,6 +122,32 @@ record Readiness(NodeList list, ClusterStatus status) {
 
     boolean isDown(int id) {
         return statusOf(id).filter(node -> node.state() == NodeState.DOWN).isPresent();
+    }
+
+    /** While too few nodes can store, none can be up, so it is enough that a node's copies are whole. */
+    private static boolean isFit(NodeStatus node, boolean canStore) {
+        return node.state() == NodeState.UP
+                || node.copies() == Copies.DISK_FULL
+                || (!canStore && node.copies() == Copies.COMPLETE);
+    }
+
+    private boolean canStore() {
+        if (list.size() == NODES_WITHOUT_SPARE
+                && list.step().newcomers().stream()
+                        .flatMap(newcomer -> statusOf(newcomer.id()).stream())
+                        .anyMatch(node -> node.state() != NodeState.UP)) {
+            return false;
+        }
+        return status.nodes().size() - fullDisks().count()
+                >= Math.min(NODES_WITHOUT_SPARE, status.nodes().size());
+    }
+
+    private Stream<NodeStatus> fullDisks() {
+        return status.nodes().stream().filter(node -> node.copies() == Copies.DISK_FULL);
+    }
+
+    private static String forRoom(NodeStatus node) {
+        return "node " + node.id() + ", which " + NodeStatus.DISK_FULL;
     }
 
     private Optional<NodeStatus> statusOf(int id) {

@@ -58,7 +58,18 @@ public final class Resizer {
     }
 
     public Outlook retire(List<Integer> ids) throws InterruptedException {
-        return update(list -> Steps.retire(list, ids));
+        return update(list -> {
+            NodeList next = Steps.retire(list, ids);
+            if (!next.equals(list)) {
+                new Readiness(list, status.get())
+                        .shortageWithout(next.step().leavers())
+                        .ifPresent(room -> {
+                            throw new RefusedStep(
+                                    "The other nodes lack the memory for that. Afterwards: " + room.warning());
+                        });
+            }
+            return next;
+        });
     }
 
     public Outlook replace(int id, NodeAddress address) throws InterruptedException {
@@ -69,7 +80,7 @@ public final class Resizer {
         return update(Steps::cancel);
     }
 
-    /** Has a node end its process, provided that the cluster is fully replicated. */
+    /** Has a node end its process, provided that the cluster is fully replicated but for full disks. */
     public Outlook restart(int id) throws InterruptedException {
         requireFitToRestart(id);
         long startNanos = System.nanoTime();
@@ -94,9 +105,9 @@ public final class Resizer {
     private Outlook requireFitToRestart(int id) throws InterruptedException {
         Outlook outlook = outlook();
         Steps.requireMember(outlook.list(), id);
-        if (outlook.waitingFor().isPresent()) {
-            throw EngineException.unavailable(
-                    "A restart must wait for " + outlook.waitingFor().get());
+        Optional<String> obstacle = new Readiness(outlook.list(), outlook.status()).obstacleToRestart();
+        if (obstacle.isPresent()) {
+            throw EngineException.unavailable("A restart must wait for " + obstacle.get());
         }
         return outlook;
     }

@@ -8,11 +8,15 @@ import dev.windlass.cluster.NodeList;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
-import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.engine.ClusterStatus.NodeStatus;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.platform.Ledgers.Copies;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -85,39 +89,83 @@ class StepsTest {
     }
 
     @Test
-    @KnownBug(fails = "which has a full disk")
-    void oneFullDiskDoesNotKeepADeadNodeFromBeingReplaced() {
+    void oneFullDiskDoesNotKeepOtherNodesFromBeingReplacedRetiredOrRestarted() {
         NodeList replacing = Steps.replace(listOf(7), 2, SPARE);
 
-        assertThat(obstacle(replacing, Map.of(2, NodeState.DOWN, 6, NodeState.EXCLUDED), "has a full disk"))
+        assertThat(readiness(replacing, down(2), full(6)).obstacle()).isEmpty();
+        assertThat(readiness(replacing, full(6)).obstacle()).isEmpty();
+        assertThat(readiness(Steps.retire(listOf(7), List.of(5)), full(6)).obstacle())
+                .isEmpty();
+        assertThat(readiness(listOf(7), full(6)).obstacleToRestart()).isEmpty();
+        assertThat(readiness(listOf(7), full(6)).waitingFor()).contains("node 6, which has a full disk");
+        assertThat(readiness(listOf(7), full(1), down(6)).waitingFor()).contains("node 6, which is not up");
+    }
+
+    @Test
+    void aRunningNodeIsNotReplacedWhileTwoOtherDisksAreFull() {
+        NodeList replacing = Steps.replace(listOf(7), 2, SPARE);
+
+        assertThat(readiness(replacing, full(5), full(6)).obstacle()).contains("node 6, which has a full disk");
+        assertThat(readiness(replacing, down(2), full(5), full(6)).obstacle()).isEmpty();
+    }
+
+    @Test
+    void whileTooFewCanStoreTheOthersNeedOnlyWholeCopies() {
+        NodeList replacing = Steps.replace(listOf(3), 2, SPARE);
+        NodeStatus stalled = node(0, NodeState.EXCLUDED, Copies.COMPLETE);
+        NodeStatus checking = node(0, NodeState.EXCLUDED, Copies.REPAIRING);
+        NodeStatus failing = node(2, NodeState.RECOVERING, Copies.REPAIRING);
+
+        assertThat(readiness(replacing, stalled, failing).obstacle()).isEmpty();
+        assertThat(readiness(replacing, stalled, full(2)).obstacle()).isEmpty();
+        assertThat(readiness(listOf(3), stalled, full(2)).obstacleToRestart()).isEmpty();
+        assertThat(readiness(replacing, checking, failing).obstacle()).isPresent();
+        assertThat(readiness(replacing, stalled).obstacle()).isPresent();
+        assertThat(readiness(listOf(3), stalled, failing).obstacleToRestart()).isPresent();
+    }
+
+    /** Each of eight nodes must be able to hold 10 partitions, each of seven 12, and each of six 14. */
+    @Test
+    void aRetirementMustLeaveEnoughMemoryUnlessTheNodesAreDead() {
+        assertThat(readiness(listOf(8)).shortageWithout(List.of(7))).isEmpty();
+        assertThat(readiness(listOf(8)).shortageWithout(List.of(6, 7)))
+                .contains(new Room(Resource.MEMORY, 0, 980, 900));
+        assertThat(readiness(listOf(8), down(6), down(7)).shortageWithout(List.of(6, 7)))
                 .isEmpty();
     }
 
     private static Optional<String> obstacle(NodeList list, Map<Integer, NodeState> notUp) {
-        return obstacle(list, notUp, "is not up");
+        return readiness(
+                        list,
+                        notUp.entrySet().stream()
+                                .map(node -> node(node.getKey(), node.getValue(), Copies.REPAIRING))
+                                .toArray(NodeStatus[]::new))
+                .obstacle();
     }
 
-    private static Optional<String> obstacle(NodeList list, Map<Integer, NodeState> notUp, String detail) {
-        List<ClusterStatus.NodeStatus> nodes = IntStream.range(0, list.size())
-                .mapToObj(id -> new ClusterStatus.NodeStatus(id, notUp.getOrDefault(id, NodeState.UP), 1, detail))
+    private static NodeStatus down(int id) {
+        return node(id, NodeState.DOWN, Copies.REPAIRING);
+    }
+
+    private static NodeStatus full(int id) {
+        return node(id, NodeState.EXCLUDED, Copies.DISK_FULL);
+    }
+
+    private static NodeStatus node(int id, NodeState state, Copies copies) {
+        return new NodeStatus(id, state, 8, "is not up", null, null, copies, 1_000);
+    }
+
+    private static Readiness readiness(NodeList list, NodeStatus... notUp) {
+        List<NodeStatus> nodes = IntStream.range(0, list.size())
+                .mapToObj(id -> Stream.of(notUp)
+                        .filter(node -> node.id() == id)
+                        .findAny()
+                        .orElse(node(id, NodeState.UP, Copies.COMPLETE)))
                 .toList();
+        var reserves = new ClusterStatus.Reserves(List.of(new Room(Resource.MEMORY, 0, 700, 900)), null, 0);
         return new Readiness(
-                        list,
-                        new ClusterStatus(
-                                true,
-                                false,
-                                0L,
-                                1L,
-                                ClockMode.WALL,
-                                0,
-                                1,
-                                0,
-                                "",
-                                ClusterStatus.Reserves.UNKNOWN,
-                                nodes,
-                                "",
-                                List.of()))
-                .obstacle();
+                list,
+                new ClusterStatus(true, false, 0L, 1L, ClockMode.WALL, 0, 1, 0, "", reserves, nodes, "", List.of()));
     }
 
     private static void assertRefused(ThrowingCallable step, String reason) {

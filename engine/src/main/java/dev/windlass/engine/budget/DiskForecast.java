@@ -38,6 +38,19 @@ public final class DiskForecast {
                 .room();
     }
 
+    /**
+     * Returns the nodes whose disks have reached their limit, if enough others have room. What is left on them is then kept for the
+     * input that has been accepted when one of those others is lost.
+     */
+    public static int[] nodesToSpare(Layout layout, Map<Integer, Usage> live) {
+        List<NodeDisk> disks = roomiestFirst(layout, live, COPIES);
+        int[] atLimit = disks.stream()
+                .filter(disk -> disk.roomBytes() == 0)
+                .mapToInt(NodeDisk::node)
+                .toArray();
+        return disks.size() - atLimit.length >= COPIES ? atLimit : new int[0];
+    }
+
     private static Forecast of(
             Layout layout, Map<Integer, Usage> live, boolean allUp, long pendingBytes, boolean withoutRoomiest) {
         int copies = Math.min(COPIES, live.size());

@@ -28,9 +28,14 @@ public final class Layout {
         this.owners = owners;
         this.workers = workers;
         Arrays.stream(owners).forEach(owner -> counts.merge(owner, 1, Integer::sum));
-        int even = Math.ceilDiv(footprints.size(), workers.size());
-        int inherited = workers.size() < MIN_NODES_TO_LOSE_ONE ? 0 : Math.ceilDiv(even, workers.size() - 1);
-        this.mostAfterLoss = Math.min(footprints.size(), even + inherited);
+        this.mostAfterLoss = mostAfterLoss(footprints.size(), workers.size());
+    }
+
+    /** Returns how many partitions each of so many workers must be able to hold. */
+    public static int mostAfterLoss(int partitions, int workers) {
+        int even = Math.ceilDiv(partitions, workers);
+        int inherited = workers < MIN_NODES_TO_LOSE_ONE ? 0 : Math.ceilDiv(even, workers - 1);
+        return Math.min(partitions, even + inherited);
     }
 
     List<Integer> workers() {

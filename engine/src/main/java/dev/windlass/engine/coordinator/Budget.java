@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,7 @@ final class Budget {
     private @Nullable Room overload;
     private @Nullable Room shortage;
     private @Nullable Room diskAfterAnyLoss;
+    private int[] nodesToSpare = {};
 
     Budget(NodeContext node, Roster roster) {
         this.roster = roster;
@@ -109,6 +111,7 @@ final class Budget {
         Forecast disk = unlessStillShort(DiskForecast.of(layout, live, allUp, pendingBytes));
         forecasts.put(Resource.DISK, disk);
         diskAfterAnyLoss = DiskForecast.afterAnyLoss(layout, live, allUp, pendingBytes);
+        nodesToSpare = DiskForecast.nodesToSpare(layout, live);
         Stream.of(RowForecast.of(layout, pendingBytes), MetadataForecast.of(layout, live, pendingBytes))
                 .flatMap(Optional::stream)
                 .forEach(notable -> forecasts.put(notable.room().resource(), unlessStillShort(notable)));
@@ -148,6 +151,11 @@ final class Budget {
     /** Notes the node that the next plan would overload, if that is what keeps it from being made. */
     void setOverload(@Nullable Room room) {
         overload = room;
+    }
+
+    /** Returns the nodes whose disks are to get no new copies. */
+    IntStream nodesToSpare() {
+        return IntStream.of(nodesToSpare);
     }
 
     /** Tells whether full disks leave enough nodes for a ledger's copies. */

@@ -92,10 +92,10 @@ record Diagnosis(
             return new NodeStatus(node, NodeState.DOWN, partitions, whyDown(node));
         }
         BiFunction<NodeState, String, NodeStatus> status =
-                (state, detail) -> new NodeStatus(node, state, partitions, detail, null, report.release());
+                (state, detail) -> statusOf(node, state, partitions, detail, null, report);
         Bottleneck slow = quarantine.find(node).map(SlowNode::bottleneck).orElse(null);
         if (slow != null) {
-            return new NodeStatus(node, NodeState.EXCLUDED, partitions, slow.inWords(), slow, report.release());
+            return statusOf(node, NodeState.EXCLUDED, partitions, slow.inWords(), slow, report);
         }
         if (roster.lineup().retiring().contains(node)) {
             return status.apply(NodeState.RETIRING, "is handing over its partitions and copies");
@@ -105,7 +105,7 @@ record Diagnosis(
                     .findFirst()
                     .map(lack -> inWords(lack, report))
                     .orElse("waits to be given partitions");
-            return new NodeStatus(node, NodeState.EXCLUDED, 0, why, null, report.release());
+            return statusOf(node, NodeState.EXCLUDED, 0, why, null, report);
         }
         String problem = problemOf(report).orElseGet(() -> switch (report.copies()) {
             case COMPLETE -> report.echo() >= leastEcho ? "" : "is slow to answer the coordinator";
@@ -118,6 +118,19 @@ record Diagnosis(
                 report.leaving() ? NodeStatus.STOPPING : doing);
     }
 
+    private static NodeStatus statusOf(
+            int node, NodeState state, int partitions, String detail, @Nullable Bottleneck slow, Report report) {
+        return new NodeStatus(
+                node,
+                state,
+                partitions,
+                detail,
+                slow,
+                report.release(),
+                report.copies(),
+                report.usage().pageCapacityBytes());
+    }
+
     private String whyDown(int node) {
         return roster.health(node).hasCrashed() ? "is not running" : "does not answer the coordinator";
     }
@@ -125,7 +138,7 @@ record Diagnosis(
     /** Returns the rest of a sentence that begins with the node. */
     String inWords(Lack lack, Report report) {
         return switch (lack) {
-            case DISK -> "has a full disk";
+            case DISK -> NodeStatus.DISK_FULL;
             case PEER ->
                 report.unreachable().length > 0
                         ? "cannot reach nodes " + Arrays.toString(report.unreachable())

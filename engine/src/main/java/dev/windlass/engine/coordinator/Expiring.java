@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.protocol.Report;
 import java.util.List;
@@ -16,7 +17,20 @@ record Expiring(EngineSettings settings, Roster roster, HistoryPages pages, Wall
         Kept before = history.kept() == null ? new Kept(pages.firstWindow(history), 0) : history.kept();
         Kept next = roster.allCurrent(control.plan()).orElse(List.of()).stream()
                 .map(Report::kept)
-                .reduce(before.and(Kept.by(settings, closing.lastSurelyPast(control))), Kept::and);
+                .reduce(before.and(wanted(control)), Kept::and);
         return next.equals(history.kept()) ? control : control.withHistory(history.keeping(next));
+    }
+
+    /** Any node may have been started with the wrong settings, this one too, so the one that keeps the most decides. */
+    private Kept wanted(Control control) {
+        if (!roster.hearsMajorityOfVoters()) {
+            return Kept.ALL;
+        }
+        Keeping longest = roster.nodes()
+                .boxed()
+                .flatMap(node -> roster.live(node).stream())
+                .map(Report::keeping)
+                .reduce(Keeping.of(settings), Keeping::or);
+        return Kept.by(longest, closing.lastSurelyPast(control));
     }
 }

@@ -131,7 +131,8 @@ final class Herald {
                 decided.history().latest().orElse(null),
                 roster.nodes().filter(roster::isDown).toArray(),
                 quarantine.slowNodes(),
-                quarantine.untestedNodes(),
+                IntStream.concat(IntStream.of(quarantine.untestedNodes()), budget.nodesToSpare())
+                        .toArray(),
                 followers.fingerprint(),
                 null,
                 batch.get().orElse(null),

@@ -92,7 +92,7 @@ public final class Backlog {
             if (isWanted(part, position)) {
                 List<HeldPart> held = heapBytes() < roomBytes
                         ? HeldPart.compactly(position, part, memory)
-                        : List.of(HeldPart.onShelf(position, part, shelf));
+                        : List.of(HeldPart.onShelf(position, part, shelf, settings));
                 held.forEach(this::enter);
             }
         }
@@ -236,8 +236,12 @@ public final class Backlog {
     }
 
     private boolean isWanted(Part part, long position) {
-        WindowInput input = part.isBundle() ? null : windows.get(part.firstWindow());
-        return part.lastWindow() > droppedThrough && (input == null || position >= input.countedBefore);
+        return part.isBundle() ? part.lastWindow() > droppedThrough : isWanted(part.firstWindow(), position);
+    }
+
+    private boolean isWanted(long window, long position) {
+        WindowInput input = windows.get(window);
+        return window > droppedThrough && (input == null || position >= input.countedBefore);
     }
 
     private void enter(HeldPart entry) {
@@ -296,10 +300,21 @@ public final class Backlog {
                 && waitingBelow(bundles.element().firstWindow()).size() < batchWindows) {
             HeldPart bundle = bundles.remove();
             bytes -= WINDOW_OVERHEAD_BYTES + bytesOf(bundle);
+            unbundle(bundle);
+            forget(bundle);
+        }
+    }
+
+    /** Rows that the shelf has lost are read from the journal once {@link #fill} comes to them. */
+    private void unbundle(HeldPart bundle) {
+        try {
             bundle.part().unbundle(settings).stream()
                     .filter(part -> isWanted(part, bundle.position()))
                     .forEach(part -> enter(heldLike(bundle, part)));
-            forget(bundle);
+        } catch (UncheckedIOException damage) {
+            bundle.unbundleUnread(damage).stream()
+                    .filter(part -> isWanted(part.firstWindow(), part.position()))
+                    .forEach(this::enter);
         }
     }
 
@@ -311,7 +326,7 @@ public final class Backlog {
 
     private HeldPart onShelfIfPossible(long position, Part part) {
         try {
-            return HeldPart.onShelf(position, part, shelf);
+            return HeldPart.onShelf(position, part, shelf, settings);
         } catch (UncheckedIOException _) {
             // Only running the input frees a full disk.
             return HeldPart.inHeap(position, part, memory);

@@ -1,11 +1,17 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.memory.MemoryAccount;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A {@link Part} in a backlog, whose rows are in the heap or on a shelf.
@@ -13,7 +19,9 @@ import java.util.function.Supplier;
  * @param position that of the part's record in the journal
  * @param firstRow where its rows begin among the window's in that record, if they are a piece of those
  * @param heapBytes what its rows take in the heap, which is 0 if they are on a shelf
+ * @param counts for a bundle on a shelf, packed rows of its windows and their numbers of records, in about two bytes each
  */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
 record HeldPart(
         long position,
         int firstRow,
@@ -22,12 +30,27 @@ record HeldPart(
         int records,
         long rowBytes,
         long heapBytes,
-        Supplier<Rows> rows) {
+        Supplier<Rows> rows,
+        byte[] counts) {
+    private static final byte[] NO_COUNTS = {};
+
     /** Below this, a copy costs more than the room that it saves is worth. */
     private static final double TOLERATED_WASTE = 1.3;
 
+    HeldPart(
+            long position,
+            int firstRow,
+            long firstWindow,
+            long lastWindow,
+            int records,
+            long rowBytes,
+            long heapBytes,
+            Supplier<Rows> rows) {
+        this(position, firstRow, firstWindow, lastWindow, records, rowBytes, heapBytes, rows, NO_COUNTS);
+    }
+
     static HeldPart inHeap(long position, Part part, MemoryAccount memory) {
-        return of(position, part, memory.sizeOf(part.rows()), part::rows);
+        return of(position, part, memory.sizeOf(part.rows()), part::rows, NO_COUNTS);
     }
 
     /** Like {@link #inHeap}, but in pieces if the rows would otherwise leave much of the collector's regions empty. */
@@ -55,9 +78,23 @@ record HeldPart(
         return pieces;
     }
 
-    static HeldPart onShelf(long position, Part part, Shelf shelf) {
+    static HeldPart onShelf(long position, Part part, Shelf shelf, EngineSettings settings) {
         Shelf.Ticket ticket = shelf.put(part.rows());
-        return of(position, part, 0, () -> shelf.get(ticket));
+        return of(position, part, 0, () -> shelf.get(ticket), part.isBundle() ? countsOf(part, settings) : NO_COUNTS);
+    }
+
+    /** Returns a part for each window of a bundle whose shelf is damaged. They count its records, and fail when they are read. */
+    List<HeldPart> unbundleUnread(UncheckedIOException damage) {
+        Rows windows = Rows.readFrom(ByteBuffer.wrap(counts).order(ByteOrder.nativeOrder()));
+        return IntStream.range(0, windows.size())
+                .mapToObj(row -> {
+                    long window = windows.get(row, 0);
+                    int count = (int) windows.get(row, 1);
+                    return new HeldPart(position, 0, window, window, count, rowBytes * count / records, 0, () -> {
+                        throw damage;
+                    });
+                })
+                .toList();
     }
 
     boolean isOnShelf() {
@@ -72,7 +109,17 @@ record HeldPart(
         return new Part(firstWindow, lastWindow, rows.get());
     }
 
-    private static HeldPart of(long position, Part part, long heapBytes, Supplier<Rows> rows) {
+    private static byte[] countsOf(Part bundle, EngineSettings settings) {
+        Rows windows = new Rows(2);
+        bundle.unbundle(settings)
+                .forEach(part -> windows.add(part.firstWindow(), part.rows().size()));
+        ByteBuffer packed =
+                ByteBuffer.allocate(Math.toIntExact(windows.maxPackedBytes())).order(ByteOrder.nativeOrder());
+        windows.writePackedTo(packed);
+        return Arrays.copyOf(packed.array(), packed.position());
+    }
+
+    private static HeldPart of(long position, Part part, long heapBytes, Supplier<Rows> rows, byte[] counts) {
         return new HeldPart(
                 position,
                 0,
@@ -81,6 +128,7 @@ record HeldPart(
                 part.rows().size(),
                 part.rows().encodedBytes(),
                 heapBytes,
-                rows);
+                rows,
+                counts);
     }
 }

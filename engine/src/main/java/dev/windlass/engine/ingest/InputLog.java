@@ -278,6 +278,10 @@ public final class InputLog implements AutoCloseable {
             if (node.view().progress().isRestoring()) {
                 throw EngineException.unavailable("The cluster is being restored from a backup");
             }
+            if (journal.isNearlyFull()) {
+                throw EngineException.unavailable(
+                        "A partition keeps its links in more ledgers than it can list. Shorten --keep-links");
+            }
             admission.admit(submission, parts);
         } catch (EngineException refusal) {
             inFlight.remove(submission.key());

@@ -142,7 +142,7 @@ final class Appender {
             Append append = unsent.remove();
             unconfirmed.add(new Sent(append, Fragments.append(storage, ledger, append.record())));
             segmentBytes += append.record().length;
-            rollWanted = segmentBytes >= storage.segmentBytes();
+            rollWanted = segmentBytes >= manifest.value().nextSegmentBytes(storage.segmentBytes());
         }
     }
 

@@ -91,6 +91,24 @@ public final class Journal {
         return Manifest.Segment.stampOf(record, manifest.value().segments());
     }
 
+    /** Tells whether the journal has so many ledgers that it should take no record which can be refused. */
+    public boolean isNearlyFull() {
+        return manifest.value().isNearlyFull();
+    }
+
+    public int segments() {
+        return manifest.value().segments().size();
+    }
+
+    /** Returns how many ledgers a {@link #trim} to a position would free. */
+    public int segmentsBefore(long position) {
+        return segments()
+                - manifest.value()
+                        .trimmedTo(List.of(new Span(position, Long.MAX_VALUE)))
+                        .segments()
+                        .size();
+    }
+
     /** Returns why records cannot be confirmed now, or nothing if they can. */
     public String trouble() {
         return appender.trouble();

@@ -18,6 +18,12 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
     static final StoredFormat<Manifest> FORMAT = new StoredFormat<>("journal manifest", Manifest.class, "Manifest");
     static final Manifest EMPTY = new Manifest(0, List.of(), List.of(), List.of());
 
+    private static final int SEGMENTS_PER_DOUBLING = 16;
+    private static final int MAX_DOUBLINGS = 6;
+
+    /** Leaves a third of a value in the metadata for the segments that starts add, and for attachments. */
+    private static final int MAX_SEGMENTS_FOR_NEW_RECORDS = 20_000;
+
     /**
      * One stretch of the journal.
      *
@@ -52,6 +58,15 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
     }
 
     record Attached(Attachment attachment, long ledgerId, int entries) {}
+
+    /** Returns the size for the next ledger. It grows with the journal, since each ledger takes room here and in the voters' heap. */
+    long nextSegmentBytes(long leastBytes) {
+        return leastBytes << Math.min(MAX_DOUBLINGS, segments.size() / SEGMENTS_PER_DOUBLING);
+    }
+
+    boolean isNearlyFull() {
+        return segments.size() > MAX_SEGMENTS_FOR_NEW_RECORDS;
+    }
 
     Manifest openedIn(long newEpoch, RandomGenerator random) {
         List<Segment> stamped = segments.stream()

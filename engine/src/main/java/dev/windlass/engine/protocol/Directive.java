@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param authority left out unless the coordinator hears a majority of the voters, and so knows the time
  * @param latest the last commit, if any
  * @param downNodes those that have stopped answering
- * @param untestedNodes those that answer again, and get no copies of ledgers until they have shown that they are not slow
+ * @param sparedNodes those that get no new copies of ledgers: they have yet to show that they are not slow, or their disks are nearly full
  * @param followers the {@linkplain Followers#fingerprint fingerprint} of their table
  * @param plan left out if the node has it already
  * @param batch what to run now, if anything
@@ -32,7 +32,7 @@ public record Directive(
         @Nullable Commit latest,
         int[] downNodes,
         List<SlowNode> slowNodes,
-        int[] untestedNodes,
+        int[] sparedNodes,
         int followers,
         @Nullable Plan plan,
         @Nullable Batch batch,
@@ -58,7 +58,7 @@ public record Directive(
                 latest,
                 downNodes,
                 slowNodes,
-                untestedNodes,
+                sparedNodes,
                 followers,
                 lacked,
                 batch,

@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.health.Timings;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param trouble why a partition cannot use its journals, or nothing
  * @param release names the program that it runs, for operators
  * @param kept what its partitions have not forgotten
+ * @param keeping what its settings ask to keep
  */
 public record Report(
         long incarnation,
@@ -47,7 +49,8 @@ public record Report(
         Timings timings,
         String trouble,
         String release,
-        Kept kept)
+        Kept kept,
+        Keeping keeping)
         implements Message {
 
     /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
 final class StateLog {
     private static final Logger LOG = LoggerFactory.getLogger(StateLog.class);
 
+    /** Every start of a node ends the ledgers that it holds, however little is in them. */
+    private static final int TOLERATED_SMALL_LEDGERS = 16;
+
     private final NodeContext node;
     private final Journal journal;
     private final Replica replica;
@@ -250,7 +253,7 @@ final class StateLog {
         Committed committed = committed();
         long published = committed.published();
         replica.settle(committed);
-        if (copy.isWorthCompacting(node.tuning().segmentBytes())) {
+        if (copy.isWorthCompacting(node.tuning().segmentBytes()) || hasManySmallExpiredLedgers()) {
             upkeep.offer(this::writeCheckpoint);
         }
         if (replica.wantsImage(journal.view(), published, copy.settledBytes())) {
@@ -258,6 +261,17 @@ final class StateLog {
         }
         journal.detach(attachment -> attachment instanceof Attachment.Cut cut && cut.window() <= published);
         journal.collectGarbage();
+    }
+
+    /** A state that only grows frees no bytes by a checkpoint, but each ledger costs the voters heap and every start a check. */
+    private boolean hasManySmallExpiredLedgers() {
+        Extents extents = copy.extents();
+        long tolerated = TOLERATED_SMALL_LEDGERS
+                + 2 * extents.expiredBytes() / node.tuning().segmentBytes();
+        return journal.segments() > tolerated
+                && extents.expiredBytes() > 0
+                && journal.segmentsBefore(extents.firstPositionAfter(extents.expiredThrough(), copy.anchoredFrom()))
+                        > tolerated;
     }
 
     private void writeCheckpoint() {

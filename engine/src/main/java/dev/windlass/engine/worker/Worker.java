@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Keeping;
 import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.exchange.Frame;
 import dev.windlass.engine.fiber.Permits;
@@ -130,7 +131,7 @@ public final class Worker {
                 .ledgers()
                 .avoidSlow(Stream.concat(
                                 slow.stream(),
-                                Arrays.stream(directive.untestedNodes()).boxed())
+                                Arrays.stream(directive.sparedNodes()).boxed())
                         .collect(Collectors.toSet()));
     }
 
@@ -197,6 +198,7 @@ public final class Worker {
                 watcher.timings(),
                 partitions.trouble(),
                 node.platform().release(),
-                partitions.kept());
+                partitions.kept(),
+                Keeping.of(node.settings()));
     }
 }

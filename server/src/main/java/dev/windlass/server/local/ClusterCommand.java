@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required option.
 public final class ClusterCommand implements Callable<Integer> {
-    /** The fewest that keep working through any one failure. */
+    /** Every voter, and enough to keep working through any one failure. */
     private static final int DEFAULT_NODES = 5;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds the nodes' data and logs.")

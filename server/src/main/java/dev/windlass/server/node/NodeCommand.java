@@ -202,8 +202,10 @@ public final class NodeCommand implements Callable<Integer> {
         ClusterPlatform cluster =
                 ClusterPlatform.start(config, pageBytes, account, metadata -> agree(config, settings, metadata));
         Platform platform = cluster.platform();
-        EngineSettings engineSettings =
-                agree(config, settings, platform.metadata()).forEngine();
+        Settings agreed = agree(config, settings, platform.metadata());
+        EngineSettings engineSettings = SettingsRegister.followKeeping(
+                        platform.metadata(), agreed, kept -> options.keepingAtLeast(agreed, kept))
+                .forEngine();
         SettingsRegister.agreeOnColumns(platform.metadata(), ColumnPlaces.of(plan));
         backend.attach(engineSettings);
         backend.attach(new Attempts(platform.metadata()));

@@ -4,6 +4,7 @@ import dev.windlass.cluster.NodeList;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Keeping;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.backup.Description;
 import dev.windlass.server.jobs.JobSpec;
@@ -77,8 +78,25 @@ public record Settings(
 
     /** Returns these settings for a cluster that keeps so many windows, and their links. */
     public Settings keeping(long windows) {
+        return keeping(new Keeping(windows, windows));
+    }
+
+    Settings keeping(Keeping kept) {
         return new Settings(
-                nodes, partitions, window, grace, clock, job, maxSupersteps, futureWindows, windows, windows);
+                nodes,
+                partitions,
+                window,
+                grace,
+                clock,
+                job,
+                maxSupersteps,
+                futureWindows,
+                kept.windows(),
+                kept.linkWindows());
+    }
+
+    Keeping kept() {
+        return new Keeping(keptWindows, keptLinkWindows);
     }
 
     /** Returns the settings that a backup needs, and the defaults for the rest. */

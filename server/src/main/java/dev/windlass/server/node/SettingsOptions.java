@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Keeping;
 import dev.windlass.server.backup.BackupFolder;
 import dev.windlass.server.jobs.JobOptions;
 import java.nio.file.Path;
@@ -88,6 +89,15 @@ public final class SettingsOptions {
         Settings settings = over(stored, nodes);
         settings.requireCompatibleWith(stored);
         return checked(settings);
+    }
+
+    /** Returns a node's settings. Since what expires is gone for good, an option that was left out keeps no less than the cluster did. */
+    Settings keepingAtLeast(Settings own, Keeping cluster) {
+        long windows = keep == null ? Math.max(own.keptWindows(), cluster.windows()) : own.keptWindows();
+        long linksUnlessGiven = cluster.linkWindows() == cluster.windows()
+                ? windows
+                : Math.max(own.keptLinkWindows(), cluster.linkWindows());
+        return own.keeping(new Keeping(windows, keepLinks == null ? linksUnlessGiven : own.keptLinkWindows()));
     }
 
     private Settings over(Settings base, int nodes) {

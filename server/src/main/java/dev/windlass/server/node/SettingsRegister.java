@@ -1,5 +1,6 @@
 package dev.windlass.server.node;
 
+import dev.windlass.engine.Keeping;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.CommandFailure;
@@ -7,6 +8,7 @@ import dev.windlass.server.jobs.ColumnPlaces;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class SettingsRegister {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsRegister.class);
     private static final String KEY = "server.settings";
+    private static final String LATEST_KEY = "server.latest-settings";
     private static final String COLUMNS_KEY = "server.columns";
     private static final StoredFormat<ColumnPlaces> COLUMNS =
             new StoredFormat<>("record of the job's columns", ColumnPlaces.class, "ColumnPlaces");
@@ -39,6 +42,25 @@ final class SettingsRegister {
             return metadata.compareAndSet(KEY, Metadata.ABSENT, ours.toJson()).get()
                     ? Optional.of(ours)
                     : Optional.empty();
+        });
+    }
+
+    /** Returns the settings that a node makes of what the last node to start has kept, and records them for the next. */
+    static Settings followKeeping(Metadata metadata, Settings ours, Function<Keeping, Settings> follow)
+            throws InterruptedException {
+        Settings first = firstSettings(metadata, ours);
+        return insist(() -> {
+            Optional<Metadata.Versioned> stored = metadata.read(LATEST_KEY).get();
+            Keeping latest = stored.map(
+                            found -> Settings.fromJson(found.value(), "The cluster's record of its latest settings"))
+                    .orElse(first)
+                    .kept();
+            Settings next = follow.apply(latest);
+            int version = stored.map(Metadata.Versioned::version).orElse(Metadata.ABSENT);
+            boolean isStored = next.kept().equals(latest)
+                    || metadata.compareAndSet(LATEST_KEY, version, next.toJson())
+                            .get();
+            return isStored ? Optional.of(next) : Optional.empty();
         });
     }
 

@@ -6,12 +6,14 @@ import dev.windlass.client.NodeListing;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.engine.ClusterStatus.NodeStatus;
 import dev.windlass.server.CommandFailure;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -37,8 +39,12 @@ public final class NodesCommands {
     private NodesCommands() {}
 
     abstract static class Waiting extends RemoteCommand {
-        /** Outlasts any outage, since the step itself may cause one. */
         final NodeListing awaitSettled(WindlassClient client) throws InterruptedException {
+            return await(client, NodeListing::settled);
+        }
+
+        /** Outlasts any outage, since the step itself may cause one. */
+        final NodeListing await(WindlassClient client, Predicate<NodeListing> done) throws InterruptedException {
             String said = "";
             while (true) {
                 String waitingFor;
@@ -46,7 +52,7 @@ public final class NodesCommands {
                     // The client learns the other nodes from this, in case the one that it was given leaves.
                     client.status();
                     NodeListing listing = client.nodes().list();
-                    if (listing.settled()) {
+                    if (done.test(listing)) {
                         return listing;
                     }
                     waitingFor = listing.waitingFor();
@@ -186,15 +192,22 @@ public final class NodesCommands {
         @Override
         int run(WindlassClient client) throws InterruptedException {
             client.status();
-            NodeListing listing = awaitSettled(client);
+            NodeListing listing = await(client, Restart::mayGoOn);
             List<Integer> members =
                     listing.inState("member").stream().map(NodeListing.Node::id).toList();
             for (int id : ids.isEmpty() ? members : ids) {
                 err().println("Restarting node " + id);
                 client.nodes().restart(id);
-                listing = awaitSettled(client);
+                listing = await(client, Restart::mayGoOn);
             }
             return print(listing);
+        }
+
+        /** A listing without a step names a full disk only if it waits for nothing else. */
+        private static boolean mayGoOn(NodeListing listing) {
+            return listing.settled()
+                    || (listing.inState("expected").isEmpty()
+                            && requireNonNullElse(listing.waitingFor(), "").endsWith(NodeStatus.DISK_FULL));
         }
     }
 

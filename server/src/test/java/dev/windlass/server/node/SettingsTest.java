@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.engine.Keeping;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.Main;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsTest {
@@ -22,6 +24,24 @@ class SettingsTest {
         assertThat(created.keptLinkWindows()).isEqualTo(3);
         assertThat(options("--keep 100").forNewCluster(1).keptLinkWindows()).isEqualTo(100);
         assertThat(options("--window 1s").forNewCluster(1).keptWindows()).isEqualTo(86_400);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--grace 1s, 9000, 9000, 9000, 9000",
+        "--grace 1s, 9000, 60, 9000, 1440",
+        "--keep 10, 9000, 5000, 10, 5000",
+        "--keep 10, 9000, 9000, 10, 10",
+        "--keep-links 5, 9000, 9000, 9000, 5",
+        "--grace 1s, 10, 10, 1440, 1440"
+    })
+    void aNodeThatLeavesOutItsRetentionKeepsNoLessThanItsCluster(
+            String given, long windows, long links, long keptWindows, long keptLinks) {
+        SettingsOptions options = options(given);
+
+        assertThat(options.keepingAtLeast(options.forNewCluster(3), new Keeping(windows, links))
+                        .kept())
+                .isEqualTo(new Keeping(keptWindows, keptLinks));
     }
 
     @Test

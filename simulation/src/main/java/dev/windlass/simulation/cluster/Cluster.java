@@ -91,6 +91,15 @@ public final class Cluster {
     /** Gives the nodes that start from now on that much heap. */
     public void setMemoryBytes(long bytes) {
         accountBytes = bytes;
+        changeSettings(settings.keptWindows(), settings.keptInputWindows(), bytes);
+    }
+
+    /** Has the nodes that start from now on keep so many windows, and their input. */
+    public void setKeptWindows(long windows) {
+        changeSettings(windows, windows, settings.memoryBytes());
+    }
+
+    private void changeSettings(long keptWindows, long keptInputWindows, long memoryBytes) {
         settings = new EngineSettings(
                 settings.nodes(),
                 settings.partitions(),
@@ -98,11 +107,11 @@ public final class Cluster {
                 settings.grace(),
                 settings.clock(),
                 settings.futureWindows(),
-                settings.keptWindows(),
-                settings.keptInputWindows(),
+                keptWindows,
+                keptInputWindows,
                 settings.keyRetention(),
                 settings.maxSupersteps(),
-                bytes);
+                memoryBytes);
     }
 
     public PagePool pages(int node) {

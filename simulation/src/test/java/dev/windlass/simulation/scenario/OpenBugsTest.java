@@ -88,32 +88,4 @@ class OpenBugsTest {
                     .isTrue();
         });
     }
-
-    /** The node restarts with little room for input, so that the batches wait in scratch space. */
-    @Test
-    @KnownBug(fails = "The disk has damaged rows in scratch space")
-    void damagedScratchOfABatchOverManyWindowsStopsNoNode() {
-        int windows = 400;
-        s.nodes = 1;
-        s.partitions = 1;
-        s.futureWindows = 2 * windows;
-        s.workload = new Sums(40, 1, 2, false);
-        s.run(() -> {
-            for (int batch = 0; batch < 10; batch++) {
-                s.clients
-                        .writer()
-                        .submitAt(LongStream.range(0, 10L * windows)
-                                .map(record -> record % windows * s.windowMillis)
-                                .toArray());
-            }
-            s.cluster.setMemoryBytes(1 << 20);
-            s.crash(s.cluster.process(0), 100);
-            s.world.sleep(1_000);
-            s.clients.awaitHealth();
-            assertThat(s.cluster.scratchBytes()).isPositive();
-            s.cluster.process(0).machine().damageScratchReadAfter(0);
-
-            s.clients.verify(windows);
-        });
-    }
 }

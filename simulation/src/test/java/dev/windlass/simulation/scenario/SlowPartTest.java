@@ -215,8 +215,9 @@ class SlowPartTest {
         ClusterStatus status = status();
         assertThat(status.coordinator()).isNotNull().isNotEqualTo(victim);
         assertThat(status.nodes().get(victim))
-                .isEqualTo(new ClusterStatus.NodeStatus(
-                        victim, ClusterStatus.NodeState.EXCLUDED, 0, bottleneck.inWords(), bottleneck, "simulated"));
+                .extracting("id", "state", "partitions", "detail", "slow", "release")
+                .containsExactly(
+                        victim, ClusterStatus.NodeState.EXCLUDED, 0, bottleneck.inWords(), bottleneck, "simulated");
         return status;
     }
 

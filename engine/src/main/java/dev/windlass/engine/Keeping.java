@@ -1,0 +1,18 @@
+package dev.windlass.engine;
+
+/**
+ * How many of the latest windows a node has been told to keep.
+ *
+ * @param windows that can be read
+ * @param linkWindows that keep their raw input
+ */
+public record Keeping(long windows, long linkWindows) {
+    public static Keeping of(EngineSettings settings) {
+        return new Keeping(settings.keptWindows(), settings.keptInputWindows());
+    }
+
+    /** Returns enough for both. */
+    public Keeping or(Keeping other) {
+        return new Keeping(Math.max(windows, other.windows), Math.max(linkWindows, other.linkWindows));
+    }
+}
