@@ -20,9 +20,7 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Memory and jobs
 
-- A cut that does not fit in the heap fails its window, although the window might fit without it.
-- Calls do not give way to what only the heap's guard sees, so a crowd of them beside a loop that nearly fills the heap might end a node.
-- Packed marks take more pages after an upgrade, which could matter on a nearly full node.
+- A standby unpacks a large record beside its node's own loop, under no guard. With few partitions that might end a node whose loop nearly fills the heap.
 - Not tried on real nodes after the fixes: saved loops of 0.3.0, and windows of several passes under kills.
 
 ## Clients
@@ -30,5 +28,5 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - The Java client's hold never moves back, so on a full cluster a later batch for an earlier window is not held. With over 100 delayed clients, the rest get no hold.
 - A reader that resumes a stream across a restore is not told that those windows are made again.
 - `/v1/events` sends no first `id`, so a browser whose node dies before the first event resumes at the latest window.
-- On a node whose state is nearly full, the room that is kept for the open window may be too small. For jobs without passes, later input in scratch files counts against it.
+- For jobs without passes, later input in scratch files counts against the room that is kept for the open window.
 - One CSV row with text after a closing quote keeps its whole batch from taking a hold.
