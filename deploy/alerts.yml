@@ -105,8 +105,8 @@ groups:
 
       - alert: WindlassPushingBack
         expr: |
-          sum(rate(windlass_http_requests_total{route="POST /v1/links", status=~"429|503"}[5m]))
-            / sum(rate(windlass_http_requests_total{route="POST /v1/links"}[5m])) > 0.05
+          sum(rate(windlass_http_requests_total{route=~"POST /v1/(links|records)", status=~"429|503"}[5m]))
+            / sum(rate(windlass_http_requests_total{route=~"POST /v1/(links|records)"}[5m])) > 0.05
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $value | humanizePercentage }} of batches are told to come back later."}

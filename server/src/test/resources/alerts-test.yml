@@ -175,3 +175,12 @@ tests:
           - {labels: '{alertname="WindlassKafkaSourceDown"}', value: 1}
           - {labels: '{alertname="WindlassKafkaSourceStalled"}', value: 1}
           - {labels: '{alertname="WindlassKafkaTopicUnread"}', value: 1}
+
+  - name: a job's records that are refused are push-back too
+    interval: 30s
+    input_series:
+      - {series: 'windlass_http_requests_total{route="POST /v1/records", status="429"}', values: '0+10x40'}
+    promql_expr_test:
+      - expr: 'count(ALERTS{alertname="WindlassPushingBack", alertstate="firing"})'
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
