@@ -13,6 +13,10 @@ gap for its own window. It now stays in its node's reports for as long again as 
 of further windows open. So a node that has pushed back in the last 6.25 s goes by a batch's own window, as before. A batch that was kept out until an earlier window closes now holds
 that window for a second after it gets in.
 
-**Tests.** `ClientsPartTest.whatIsQueuedBehindASlowCallForTheNextWindowIsWaitedFor`, with cuts of 0.6, 1.1 and 3 s, and `whatIsQueuedBehindABatchForTheNextWindowMayMeetAnAbsentNode`.
+A batch that gets a 429 had the same gap. We first let every such batch hold the first open window and rank with it for room. Six runs of `DelayedBatchesTest` then stood still: the batch had no room until
+the window closed, and the window waited for the batch. So the refusals hold a window only for 6.25 s past its due time, and a retry. **A longer push-back is still open**, as
+`OpenBugsTest.aRecordQueuedBehindAPushedBack…` shows. A sender can avoid it with a hold on its oldest queued link.
 
-**Cost.** With no fault, a window also waits for the calls for the next one that are under way as it falls due. A fault in the grace that delays fresh batches now costs what it did with stragglers.
+**Tests.** `ClientsPartTest.whatIsQueuedBehindASlowCallForTheNextWindowIsWaitedFor`, with cuts of 0.6, 1.1 and 3 s, `whatIsQueuedBehindAPushedBack…` and `whatIsQueuedBehindABatchForTheNextWindowMayMeetAnAbsentNode`.
+
+**Cost.** With no fault, a window also waits for the calls for the next one that are under way as it falls due. A fault in the grace that delays fresh batches now costs what it did with stragglers. Under push-back, windows close up to 8.5 s later.

@@ -51,8 +51,8 @@ public final class Outstanding {
     /** Until when each window may get a batch that was sent to other nodes. */
     private final NavigableMap<Long, Long> diverted = new TreeMap<>();
 
-    /** Until when the retry of an upload may begin that was under way as each window fell due. The nodes are then asked anew. */
-    private final NavigableMap<Long, Long> brokenOff = new TreeMap<>();
+    /** Until when each window waits for a retry that no key's owner holds it for. The nodes are then asked anew. */
+    private final NavigableMap<Long, Long> awaited = new TreeMap<>();
 
     private final long startedAt;
     private long heldUpUntil = Long.MIN_VALUE;
@@ -99,7 +99,7 @@ public final class Outstanding {
         if (call.readAt == NOT_READ) {
             if (call.isReported) {
                 call.listedUntil = now() + RETRY_MILLIS;
-                brokenOff.put(call.firstNotDue, call.listedUntil);
+                awaited.put(call.firstNotDue, call.listedUntil);
             } else {
                 calls.remove(call);
             }
@@ -137,6 +137,7 @@ public final class Outstanding {
             if (e.reason() == EngineException.Reason.OVERLOADED) {
                 call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
                 call.firstWindow = ownWindow;
+                expectQueueBehindRefused(batch, ownWindow);
             }
             throw e;
         } finally {
@@ -205,12 +206,12 @@ public final class Outstanding {
         refusals.expire();
         calls.removeIf(call -> call.listedUntil <= now());
         diverted.values().removeIf(until -> until <= now());
-        brokenOff.values().removeIf(until -> until <= now());
+        awaited.values().removeIf(until -> until <= now());
         queued.values().removeIf(batch -> startedAt + batch.at() + DELAY_MILLIS <= now());
         return new Report.Delayed(
                 now() < heldUpUntil || calls.stream().anyMatch(this::isHeldUp),
                 !refusals.isEmpty(),
-                Math.min(refusals.firstWindow(), brokenOff.isEmpty() ? NONE : brokenOff.firstKey()),
+                Math.min(refusals.firstWindow(), awaited.isEmpty() ? NONE : awaited.firstKey()),
                 diverted.isEmpty() ? NONE : diverted.firstKey(),
                 List.copyOf(queued.values()),
                 pending(),
@@ -266,6 +267,17 @@ public final class Outstanding {
         }
         if (call.firstWindow < dueBelow()) {
             onChange.run();
+        }
+    }
+
+    /** Only for a few retries past their due time, since the batch may get room only once those windows have closed. */
+    private void expectQueueBehindRefused(Submission batch, long ownWindow) {
+        if (ownWindow != NONE && node.view().progress().clock() == ClockMode.WALL) {
+            long madeAt = BatchAge.of(List.of(batch.records())).medianTime();
+            long window = firstQueuedBehind(Math.max(madeAt, node.view().clusterTime() - DETOUR_MILLIS));
+            if (window < ownWindow) {
+                awaited.merge(window, now() + RETRY_MILLIS, Math::max);
+            }
         }
     }
 

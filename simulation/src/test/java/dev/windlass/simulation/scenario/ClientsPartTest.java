@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -249,6 +250,26 @@ class ClientsPartTest {
                     }
                 }));
             }
+        });
+    }
+
+    /** The disks are short from before the window is due until 5 s after. */
+    @Test
+    void whatIsQueuedBehindAPushedBackBatchForTheNextWindowIsWaitedFor() {
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+            s.world.sleep(end + 3_000 - now());
+            s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 20_000));
+            s.world.after(
+                    7_000_000,
+                    () -> s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 1 << 30)));
+            s.world.sleep(1_500);
+            Writer writer = s.clients.newSlowestWriter();
+            writer.submitAt(LongStream.range(0, 250).map(_ -> end + 4_500).toArray());
+
+            submit(writer, end - 1);
         });
     }
 

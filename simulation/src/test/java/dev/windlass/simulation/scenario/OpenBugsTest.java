@@ -63,7 +63,7 @@ class OpenBugsTest {
         });
     }
 
-    /** The disks are short for 3 s. */
+    /** The disks are short for 15 s. */
     @Test
     @KnownBug(fails = "the queued record is accepted")
     void aRecordQueuedBehindAPushedBackBatchForTheNextWindowIsNotLate() {
@@ -77,7 +77,7 @@ class OpenBugsTest {
             s.world.sleep(end + 3_000 - now);
             s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 20_000));
             s.world.after(
-                    3_000_000,
+                    15_000_000,
                     () -> s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 1 << 30)));
             s.world.sleep(1_500);
             Writer writer = s.clients.newSlowestWriter();

@@ -1,0 +1,24 @@
+# Two bounds of `NeverLateTest` were wrong
+
+**Found by** runs of the simulation on fresh seeds. Neither showed a late link.
+
+**A lag of 25 s, in rounds 1014, 2015, 2021 and 2022.** One node is paused and the coordinator is killed. If those two hold two copies of a partition's state, the cluster waits for them, which the test allows. But
+the partition's input can be restored without them, so ingest was back for 8 s, and the test took that for the end of the wait. It now also watches for the status that names the missing copies.
+Both of its bounds are as they were.
+
+**A lag of 10.0 to 10.5 s behind stragglers, after a cut of 6 s.** The bound of 10 s was older than the rule against late links. A node that is cut off takes calls for another 4.5 s, and the last of them may cost its client a detour of
+6.25 s. A queue that meets the node at both ends of that time has lost 10.75 s, and stragglers look just like it. So that is now the least bound for such a cut, with the time to publish. Other failures keep 10 s.
+
+## Earlier changes to these tests
+
+| Change | Verdict |
+|---|---|
+| Late links were excused if they met a node over 10 s after its failure. | Undone before. |
+| 11 s for a node that is cut off from its peers | It gave way to the rule, as above. |
+| 6 s, and not 2 s, after an outage | It gave way to the rule: a request may hang in a silent node just before that returns. |
+| Tests of 1.5 s of lag after a crash were deleted, and stragglers got 6 s. | They gave way to the rule: a closed port alone costs 2.25 s. |
+
+## Waits that chain
+
+An outside check on an overloaded machine once saw 51 s of lag after a cut, and its logs are gone. It fits the [known chain](closing-by-delays.md#waits-that-chain): while calls take over a second, every batch with
+one old link holds that link's window. Nothing tells such a batch from a merged backlog, which is owed its window, so the rule allows this up to the bound. We did not reproduce it.
