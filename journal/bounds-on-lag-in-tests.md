@@ -22,3 +22,6 @@ Both of its bounds are as they were.
 
 An outside check on an overloaded machine once saw 51 s of lag after a cut, and its logs are gone. It fits the [known chain](closing-by-delays.md#waits-that-chain): while calls take over a second, every batch with
 one old link holds that link's window. Nothing tells such a batch from a merged backlog, which is owed its window, so the rule allows this up to the bound. We did not reproduce it.
+
+A tester twice saw 31 s with one node on a line of 30 kB/s, which kept going absent and returning. By the code, each absence adds a wait. A client need avoid a node only until its `/health` answers,
+so it may indeed meet it each time.

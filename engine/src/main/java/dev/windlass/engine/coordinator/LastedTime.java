@@ -51,10 +51,13 @@ final class LastedTime {
         });
     }
 
+    /** Only those count whose own clocks have reached the cluster's time, since the others do not vouch for it. */
     private long uptimeOfMostVoters() {
+        long earliest = roster.clusterTime().orElse(time()) - NOTABLE_GAP_MILLIS;
         int voters = roster.lineup().voters();
         long[] uptimes = IntStream.range(0, voters)
                 .mapToLong(voter -> roster.live(voter)
+                        .filter(report -> report.wallMillis() >= earliest)
                         .map(report -> report.input().delayed().watchedMillis())
                         .orElse(0L))
                 .sorted()

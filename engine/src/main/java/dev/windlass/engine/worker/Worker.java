@@ -166,7 +166,7 @@ public final class Worker {
     private void sendReports() {
         Report sent = null;
         while (true) {
-            changed.await(() -> mayHaveNews);
+            changed.await(() -> mayHaveNews && view.coordinator() >= 0);
             Report report = report();
             if (reportWanted || sent == null || report.isNewsAfter(sent)) {
                 node.rpc().tell(view.coordinator(), report);

@@ -273,6 +273,19 @@ class ClientsPartTest {
         });
     }
 
+    /** The batch ends in a node that has nobody to report that to. */
+    @Test
+    void aClientMayMeetANodeThatHasHeardNoCoordinatorYet() {
+        run(() -> {
+            s.cluster.nodes().forEach(node -> failLater(node, Failure.CRASH, 0, node == 0 ? 100 : 30_000));
+            s.world.sleep(10_000);
+            Writer writer = s.clients.newSlowestWriter();
+            writer.uploadFor(2_000);
+
+            submit(writer, now());
+        });
+    }
+
     /** The clients take the nodes in turn, so some meet all five. */
     @Test
     void aClientMayMeetEveryPortThatHasLongBeenClosed() {

@@ -176,6 +176,19 @@ class ClockJumpTest {
         });
     }
 
+    /** Most voters have been running for long, but not most of those whose clocks say so. */
+    @Test
+    void aSecondClockThatStartsAheadIsDoubtedAlthoughTheFirstHasLasted() {
+        run(3, () -> {
+            restartWithClockError(1, TWO_DAYS_MILLIS);
+            s.world.sleep(300_000);
+            restartWithClockError(2, TWO_DAYS_MILLIS);
+            restartWithClockError(2, 0);
+
+            assertThatARecordOfNowIsAccepted();
+        });
+    }
+
     /** The first plan waits for the node that starts last, and so nothing has been closed for good before. */
     @Test
     void aNewClusterGoesByTheClocksOfAllThatJoinIt() {
@@ -195,6 +208,12 @@ class ClockJumpTest {
     private Verdict submitDirectly() {
         Rows none = new Rows(s.cluster.plan().inputWidth());
         return s.cluster.engine(0).submit(new Submission("key", 1, none, new byte[0]));
+    }
+
+    private void restartWithClockError(int node, long millis) {
+        s.crash(s.cluster.process(node), 100);
+        s.cluster.process(node).machine().setClockErrorMillis(millis);
+        s.world.sleep(30_000);
     }
 
     private void restartWithClockErrors(long millis) {
