@@ -63,14 +63,18 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         return new Call(method, target, headers, body, time);
     }
 
+    boolean isBatch() {
+        return headers.containsKey("Idempotency-Key");
+    }
+
     /** Tells whether a window waits for this call, and so does not allow it a longer time-out. */
     boolean isUrgent() {
-        return headers.containsKey("Idempotency-Key") || target.startsWith(HOLDS);
+        return isBatch() || target.startsWith(HOLDS);
     }
 
     /** Returns the call as one of its attempts, so that an earlier one cannot take effect after it. A batch's key does that already. */
     Call asAttempt(UUID id, int number) {
-        if (method.equals("GET") || headers.containsKey("Idempotency-Key")) {
+        if (method.equals("GET") || isBatch()) {
             return this;
         }
         Map<String, String> more = new HashMap<>(headers);

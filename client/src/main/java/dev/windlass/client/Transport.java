@@ -30,6 +30,9 @@ final class Transport implements AutoCloseable {
 
     private static final Set<Integer> FROM_PROXY = Set.of(502, 504);
 
+    /** A token may have ended since an earlier attempt, and another node may have had more memory. */
+    private static final Set<Integer> OF_ONE_ATTEMPT = Set.of(401, 403, 413);
+
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     private static final int MAX_PROBLEM_BYTES = 1 << 16;
     private static final long FIRST_BACKOFF_MILLIS = 10;
@@ -37,7 +40,7 @@ final class Transport implements AutoCloseable {
 
     /** Takes what it needs from a successful reply's body, and closes it or hands it on. */
     private interface BodyReader<T> {
-        T read(InputStream body) throws IOException;
+        T read(HttpResponse<InputStream> response) throws IOException;
     }
 
     private final Nodes nodes;
@@ -83,20 +86,20 @@ final class Transport implements AutoCloseable {
         return exchange(() -> call, Transport::readAll);
     }
 
-    private static byte[] readAll(InputStream body) throws IOException {
-        try (body) {
+    private static byte[] readAll(HttpResponse<InputStream> response) throws IOException {
+        try (InputStream body = response.body()) {
             return body.readAllBytes();
         }
     }
 
-    /** Returns the reply's body as it arrives. Nothing is asked again once it has begun. */
-    InputStream stream(Call call) {
-        return exchange(() -> call, body -> body);
+    /** Returns the reply while its body arrives. Nothing is asked again once it has begun. */
+    HttpResponse<InputStream> stream(Call call) {
+        return exchange(() -> call, response -> response);
     }
 
-    /** Like {@link #stream}, for a reply that gives way to windows. It may pause while its node answers other calls. */
+    /** Like {@link #stream}, for a body that gives way to windows. It may pause while its node answers other calls. */
     InputStream export(Call call) {
-        return exchange(() -> call, body -> body, failed::answers);
+        return exchange(() -> call, HttpResponse::body, failed::answers);
     }
 
     private <T> T exchange(Supplier<Call> attempts, BodyReader<T> reader) {
@@ -111,6 +114,7 @@ final class Transport implements AutoCloseable {
         int attempt = 1;
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         String refusal = null;
+        boolean mayBeStored = false;
         Nodes.Choice choice = nodes.choose(failed, null);
         Duration pause = choice.delay();
         while (true) {
@@ -132,12 +136,15 @@ final class Transport implements AutoCloseable {
                 failed.noteAnswer(node.url);
                 nodes.leaveAlone(node, retryAfter);
                 if (response.statusCode() / 100 == 2) {
-                    return reader.read(body);
+                    return reader.read(response);
                 }
                 failure = detail(response.statusCode(), body);
                 if (!ASK_AGAIN.contains(response.statusCode())) {
-                    throw new WindlassException(response.statusCode(), failure, null);
+                    throw mayBeStored && call.isBatch() && OF_ONE_ATTEMPT.contains(response.statusCode())
+                            ? WindlassException.afterUnansweredAttempt(failure)
+                            : new WindlassException(response.statusCode(), failure, null);
                 }
+                mayBeStored |= response.statusCode() / 100 == 5;
                 refusal = failure;
                 attempt += FROM_PROXY.contains(response.statusCode()) ? 1 : 0;
                 // Overload is the whole cluster's, so another node would only be more of it.
@@ -145,6 +152,7 @@ final class Transport implements AutoCloseable {
             } catch (IOException e) {
                 failure = describe(e, node.url);
                 failed.noteFailure(node.url, e);
+                mayBeStored |= !(e instanceof ConnectException);
                 attempt += e instanceof ConnectException ? 0 : 1;
                 timeouts += e instanceof HttpTimeoutException ? 1 : 0;
             }

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,7 @@ public final class WatchFeed implements AutoCloseable {
     private final Call call;
     private @Nullable BufferedReader stream;
     private @Nullable Long position;
+    private final Map<String, String> identity = new HashMap<>();
 
     WatchFeed(Transport transport, Call call, @Nullable Long fromWindow) {
         this.transport = transport;
@@ -48,7 +52,10 @@ public final class WatchFeed implements AutoCloseable {
         var _ = take();
     }
 
-    /** Waits for the next event. It throws once the list is deleted, or the client is closed or out of patience. */
+    /**
+     * Waits for the next event. It throws once the client is closed or out of patience, with a 404 once the list is deleted, and with a
+     * 412 if another cluster has taken the address. After a restore, windows that this feed has reported may be made again.
+     */
     public Event next() {
         Optional<Event> event = take();
         while (event.isEmpty()) {
@@ -79,8 +86,18 @@ public final class WatchFeed implements AutoCloseable {
     private Optional<Event> take() {
         while (true) {
             if (stream == null) {
-                stream = new BufferedReader(
-                        new InputStreamReader(transport.stream(call.with("window", position)), UTF_8));
+                HttpResponse<InputStream> reply = transport.stream(call.with("window", position));
+                stream = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
+                requireSame(
+                        reply,
+                        "Windlass-Cluster",
+                        HttpURLConnection.HTTP_PRECON_FAILED,
+                        "Another cluster has taken the address. If it is restored, follow the list again from after the backup's window");
+                requireSame(
+                        reply,
+                        "Windlass-Watchlist",
+                        HttpURLConnection.HTTP_NOT_FOUND,
+                        "The watchlist was deleted, and another has its name");
             }
             try {
                 return parse(readBlock(stream));
@@ -88,6 +105,17 @@ public final class WatchFeed implements AutoCloseable {
                 close();
             }
         }
+    }
+
+    /** A node of release 0.3.0 sends neither header, and sets the numbers of all lists to 0 when it changes any. */
+    private void requireSame(HttpResponse<?> reply, String header, int status, String otherwise) {
+        reply.headers().firstValue(header).ifPresent(found -> {
+            if (!found.equals("0") && !found.equals(identity.getOrDefault(header, found))) {
+                close();
+                throw new WindlassException(status, otherwise, null);
+            }
+            identity.put(header, found);
+        });
     }
 
     private Optional<Event> parse(Map<String, String> block) {

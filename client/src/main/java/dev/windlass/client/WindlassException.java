@@ -28,6 +28,13 @@ public final class WindlassException extends RuntimeException {
         return new WindlassException(NO_ANSWER, summary + ". Last tried " + last, null, refusal);
     }
 
+    static WindlassException afterUnansweredAttempt(String refusal) {
+        return new WindlassException(
+                NO_ANSWER,
+                "An attempt got no answer, so the batch may be stored. Its retry was refused: " + refusal,
+                null);
+    }
+
     static WindlassException interrupted(InterruptedException cause) {
         Thread.currentThread().interrupt();
         return new WindlassException(NO_ANSWER, "Interrupted while waiting for the cluster", cause);

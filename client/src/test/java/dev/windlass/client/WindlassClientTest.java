@@ -193,6 +193,17 @@ class WindlassClientTest {
     }
 
     @Test
+    void aRefusedRetryDoesNotClaimThatAnUnansweredAttemptAddedNothing() {
+        first.reply(503, "{\"detail\": \"still trying to log the request\"}");
+        second.reply(401, "{\"detail\": \"The token is revoked\"}");
+
+        assertThatThrownBy(() -> client.send(BATCH))
+                .hasMessageContainingAll("may be stored", "The token is revoked")
+                .isInstanceOfSatisfying(
+                        WindlassException.class, e -> assertThat(e.status()).isEqualTo(WindlassException.NO_ANSWER));
+    }
+
+    @Test
     void patienceRunsOut() {
         first.reply(503, "{\"detail\": \"no quorum\"}");
         try (WindlassClient hasty =

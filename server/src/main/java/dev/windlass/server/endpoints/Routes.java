@@ -105,7 +105,7 @@ public final class Routes {
                         .taking("window", "at", "wait"),
                 get("/v1/windows/{window}", ANY_ROLE, descriptions, windows::numbered)
                         .taking("window", "at", "wait"),
-                get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream)
+                get("/v1/events", ANY_ROLE, waits, sameCluster.guarding(new Events(backend, windows)::stream))
                         .taking("window", "at"),
                 get("/v1/accounts/{account}", READ, lookups, accounts::one)
                         .taking("window", "at")
@@ -136,7 +136,7 @@ public final class Routes {
                 post("/v1/watchlists/{name}/owner", ADMIN, lists, watching::handOver)
                         .withBody(),
                 delete("/v1/watchlists/{name}", OWN_LISTS, lists, watching::delete),
-                get("/v1/watchlists/{name}/events", READ, watchers, watching::events)
+                get("/v1/watchlists/{name}/events", READ, watchers, sameCluster.guarding(watching::events))
                         .taking("window", "at"),
                 get("/v1/backup", ADMIN, backups, backup::describe).taking("window", "at"),
                 get("/v1/backup/partitions/{partition}", ADMIN, backups, backup::page)

@@ -6,9 +6,9 @@ import dev.windlass.server.http.Route;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Keeps a sender that waits out an outage from writing to a new cluster that has taken the address, as for a restore. */
+/** Keeps a sender that waits out an outage from writing to a new cluster that has taken the address, as for a restore, and a reader from resuming there. */
 record SameCluster(Backend backend) {
-    private static final String HEADER = "Windlass-Cluster";
+    static final String HEADER = "Windlass-Cluster";
 
     /** Returns the cluster's id, unless this node has yet to learn it. */
     Optional<String> id() {

@@ -69,6 +69,7 @@ final class WatchEvents {
     private final Backend backend;
     private final Call call;
     private final String name;
+    private long birth;
 
     WatchEvents(Backend backend, Call call) {
         this.backend = backend;
@@ -79,8 +80,11 @@ final class WatchEvents {
     void stream(Reply reply) throws IOException, InterruptedException {
         // The start is fixed before the reader sees the headers, so that it misses nothing that it causes afterwards.
         long first = EventStream.askedStart(backend, call).orElseGet(backend::firstUnpublished);
-        requireList();
+        birth = currentBirth();
         call.room().take(REPLY_BUFFER_BYTES);
+        // By these a reader that resumes can tell that it has the same list.
+        reply.header("Windlass-Watchlist", Long.toString(birth));
+        new SameCluster(backend).id().ifPresent(id -> reply.header(SameCluster.HEADER, id));
         EventStream events = new EventStream(reply);
         events.progress(first - 1);
         events.follow(first, window -> sendFrom(window, events));
@@ -194,12 +198,24 @@ final class WatchEvents {
     }
 
     private void requireList() {
-        var _ = backend.services().watchlists().index().find(name).orElseThrow(() -> Watching.unknown(name));
+        if (currentBirth() != birth) {
+            throw Watching.unknown(name);
+        }
+    }
+
+    private long currentBirth() {
+        return backend.services()
+                .watchlists()
+                .index()
+                .find(name)
+                .orElseThrow(() -> Watching.unknown(name))
+                .place()
+                .birth();
     }
 
     /** It makes room for the whole step at once, so that streams do not each get a part and wait for the rest. */
     private WatchedAccounts readList(Reservation room, EventStream events) {
-        return backend.services()
+        WatchedAccounts accounts = backend.services()
                 .watchlists()
                 // A small list's slices are small too.
                 .read(
@@ -207,5 +223,7 @@ final class WatchEvents {
                         bytes -> events.keepAliveUntil(room.growWhenFree(bytes + Math.min(SLICE_BYTES, bytes)), call))
                 .orElseThrow(() -> Watching.unknown(name))
                 .accounts();
+        requireList();
+        return accounts;
     }
 }

@@ -63,15 +63,17 @@ public final class JsonLinks {
     }
 
     private void readField(Nested object, String name, JsonParser value) {
-        switch (object.get(name)) {
+        LinkFields.Field field = object.get(name);
+        // The operation may also serve as the kind.
+        if ((field == null || field == Part.KIND)
+                && Deletions.isOperation(name)
+                && value.currentToken() == JsonToken.VALUE_STRING) {
+            Deletions.refuse(value.getString());
+        }
+        switch (field) {
             case Part part -> readPart(part, value);
             case Nested inner -> readObject(inner, value);
-            case null -> {
-                plain = false;
-                if (Deletions.isOperation(name) && value.currentToken() == JsonToken.VALUE_STRING) {
-                    Deletions.refuse(value.getString());
-                }
-            }
+            case null -> plain = false;
         }
     }
 

@@ -32,6 +32,11 @@ public record WatchlistIndex(List<Inline> lists, List<Owner> owners, List<InLedg
         String name();
 
         int size();
+
+        /** Tells the list from others that have had its name. It is 0 for one from an earlier release or a backup. */
+        default long birth() {
+            return 0;
+        }
     }
 
     /** The accounts themselves, in the order in which they were added. */
@@ -46,7 +51,7 @@ public record WatchlistIndex(List<Inline> lists, List<Owner> owners, List<InLedg
     public record Watched(String account, long fromWindow) {}
 
     /** A ledger that holds {@link WatchedAccounts}, in so many bytes. */
-    public record InLedger(String name, long ledger, int bytes, int accounts) implements Place {
+    public record InLedger(String name, long ledger, int bytes, int accounts, long birth) implements Place {
         @Override
         public int size() {
             return accounts;

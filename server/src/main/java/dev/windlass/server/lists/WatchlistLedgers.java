@@ -8,13 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each version of a watchlist in a ledger of its own. A call that the store does not answer throws a 503. */
 record WatchlistLedgers(Ledgers ledgers) {
     private static final String OWNER = "server.watchlists";
 
-    /** Returns once the accounts are as durable as links. */
-    InLedger write(String name, WatchedAccounts accounts) {
+    /** Returns once the accounts are as durable as links. A list that is new takes its birth from its first ledger. */
+    InLedger write(String name, WatchedAccounts accounts, @Nullable Long birth) {
         byte[] bytes = WatchedAccounts.FORMAT.encode(accounts);
         Ledgers.Writer writer = await(ledgers.create(OWNER));
         try {
@@ -25,7 +26,7 @@ record WatchlistLedgers(Ledgers ledgers) {
         } finally {
             writer.close();
         }
-        return new InLedger(name, writer.id(), bytes.length, accounts.size());
+        return new InLedger(name, writer.id(), bytes.length, accounts.size(), birth == null ? writer.id() + 1 : birth);
     }
 
     WatchedAccounts read(InLedger place) {

@@ -264,7 +264,8 @@ public final class Watchlists {
     private boolean replace(WatchlistIndex seen, Watchlist list) {
         seen.requireRoomFor(list.name());
         Optional<Entry> old = seen.find(list.name());
-        Entry written = new Entry(ledgers.write(list.name(), list.accounts()), list.owner());
+        Long birth = old.map(entry -> entry.place().birth()).orElse(null);
+        Entry written = new Entry(ledgers.write(list.name(), list.accounts(), birth), list.owner());
         // If this throws, the index may name the new ledger or the old, so both are left to a sweep.
         boolean stored = index.update(now ->
                         now.sweeps() == seen.sweeps() && now.find(list.name()).equals(old) ? now.with(written) : now)

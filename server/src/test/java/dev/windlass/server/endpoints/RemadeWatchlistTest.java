@@ -2,7 +2,6 @@ package dev.windlass.server.endpoints;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.knownbugs.KnownBug;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.stream.Stream;
@@ -13,9 +12,8 @@ import org.junit.jupiter.api.Timeout;
 class RemadeWatchlistTest extends ServedInMemory {
     private static final String LIST = "/v1/watchlists/case";
 
-    /** A stream that happens to look between the two calls does break, so one try would not always show the bug. */
+    /** A stream that happens to look between the two calls breaks in any case, so one try would prove little. */
     @Test
-    @KnownBug(fails = "the deleted list's stream tells of the new list")
     void aListThatIsDeletedAndMadeAgainBreaksItsStreams() {
         watch("first");
         for (int window = 0; window < 50; window++) {
@@ -31,6 +29,25 @@ class RemadeWatchlistTest extends ServedInMemory {
                         .isFalse();
             }
         }
+    }
+
+    @Test
+    void aStreamNamesItsListByANumberThatOnlyANewListChanges() {
+        watch("first");
+        String first = numberOfList();
+        watch("second");
+        assertThat(numberOfList()).isEqualTo(first);
+
+        node.send(node.request(LIST).DELETE()).text();
+        watch("first");
+
+        assertThat(numberOfList()).isNotIn(first, "0");
+    }
+
+    private String numberOfList() {
+        var reply = node.send(node.request(LIST + "/events"), BodyHandlers.ofLines());
+        reply.body().close();
+        return reply.headers().firstValue("Windlass-Watchlist").orElseThrow();
     }
 
     private void watch(String account) {

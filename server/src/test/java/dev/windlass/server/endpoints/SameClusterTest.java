@@ -6,7 +6,10 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.server.support.Caller;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,6 +27,19 @@ class SameClusterTest extends ServedInMemory {
 
         post(target, type, body, UUID.randomUUID().toString()).problem(412, id);
         assertThat(post(target, type, body, id).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aReaderThatNamesAnotherClusterCannotResumeAStream() throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        backend.node().identity().bind(UUID.randomUUID(), "The test");
+
+        for (String target : List.of("/v1/events", "/v1/watchlists/case/events")) {
+            var reply = node.send(node.request(target).header("Windlass-Cluster", "another"), BodyHandlers.ofLines());
+            reply.body().close();
+            assertThat(reply.statusCode()).isEqualTo(412);
+        }
     }
 
     private Caller.Answer post(String target, String type, String body, String clusterId) {

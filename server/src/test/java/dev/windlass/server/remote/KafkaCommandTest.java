@@ -80,6 +80,14 @@ class KafkaCommandTest {
     }
 
     @Test
+    void aDeletionIsInvalidEvenIfItsOperationServesAsTheKind() {
+        assertThat(parse("{'src': 1, 'dst': 2, 'op': 'c'}", "--kind=op")).isEqualTo(new Link("1", "2", TIMESTAMP, "c"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse("{'src': 1, 'dst': 2, 'op': 'd'}", "--kind=op"))
+                .withMessageContaining("a deletion");
+    }
+
+    @Test
     void anEmptyValueIsInvalid() {
         assertThatIllegalArgumentException().isThrownBy(() -> parse("")).withMessage("Expected a JSON object");
     }

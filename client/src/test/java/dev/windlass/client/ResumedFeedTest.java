@@ -1,0 +1,38 @@
+package dev.windlass.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class ResumedFeedTest {
+    @ParameterizedTest
+    @CsvSource({"Windlass-Watchlist, 404", "Windlass-Cluster, 412"})
+    void aFeedDoesNotGoOnWithAnotherListOrCluster(String header, int status) throws IOException {
+        AtomicInteger windows = new AtomicInteger(3);
+        try (FakeNode node = new FakeNode();
+                WindlassClient client = new WindlassClient(node.url())) {
+            node.serve("/v1/watchlists", exchange -> {
+                int window = windows.getAndIncrement();
+                exchange.getResponseHeaders().set(header, window < 5 ? "7" : "8");
+                FakeNode.answer(exchange, 200, window == 3 ? "id: 3\n\n" : event(window));
+            });
+            WatchFeed feed = client.watchlist("case").follow(4L);
+
+            assertThat(feed.next()).isInstanceOf(WatchFeed.Changes.class);
+            assertThatThrownBy(feed::next)
+                    .isInstanceOfSatisfying(
+                            WindlassException.class, e -> assertThat(e.status()).isEqualTo(status));
+            assertThat(feed.position()).isEqualTo(5);
+        }
+    }
+
+    private static String event(long window) {
+        return "id: %d\ndata: {\"window\": %d, \"changes\": []}\n\n".formatted(window, window);
+    }
+}

@@ -1,0 +1,13 @@
+# A 4xx was given for a batch that was stored
+
+**Found by** the model that listed the promises, as a contradiction in the docs, and by the tester of clients, from the code.
+
+**How it showed.** A 4xx promises that nothing was accepted, so a sender may mend the cause and send the links under a new key. Two answers broke that. A batch that an earlier release or job had stored and read otherwise got a 422, which `ingest` took for a grown file, and advised `--as-new`. And the Java client threw a retry's 401, 403 or 413 although an earlier attempt had got no answer.
+
+**Fix.** The first is a 500 with the same detail. The true verdict cannot be given, since only a hash of the invalid links is stored. For the second, the client throws `NO_ANSWER` with the refusal in its message. Sent again, the batch gets the plain refusal or its verdict.
+
+The other half of that contradiction, counted links that were called `late`, went with [keys that last](keys-forgotten-too-soon.md).
+
+**Tests.** `IngestTest`, whose expected status has changed, and `WindlassClientTest.aRefusedRetry…`.
+
+**Cost.** A program that looks for that 422 must look for the 500.
