@@ -8,9 +8,11 @@
 
 **Fix.** When a partition's batches get no verdict for a second, a scout reads its unsent records with a consumer of its own. The usual rules give the time that they have reached, and the partition takes that, but never so much that the window of any of them could close. On a topic of many partitions, batches are smaller, since a window needs one of each. They also end at 3.5 MB: 8,000 links with ids made of quotes got a 413 from a small node, at every start.
 
+My first form let a quiet partition reach the present on the manual clock too. That closed a window whose grace no link had passed. It now goes only as far as the fastest partition.
+
 **What was rejected.** Holding the grace in the source's heap only moves the limit. Splitting batches by window needs a verdict for each part, and a commit has no room for those.
 
-**Tests.** `KafkaSourceTest.windowsCloseThoughTheLinksOfTheGrace…`, `aLookAheadCloses…` and `aBatchOfIdsThatAreAllQuotes…`.
+**Tests.** `KafkaSourceTest.windowsCloseThoughTheLinksOfTheGrace…`, `aLookAheadCloses…`, `aLookAheadLeaves…` and `aBatchOfIdsThatAreAllQuotes…`.
 
 **Cost.** While the cluster refuses or is slow, a source reads and parses up to a grace of each partition again every second, four partitions at a time. With over 16 partitions it makes more requests.
 

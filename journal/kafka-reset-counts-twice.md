@@ -8,6 +8,8 @@
 
 **Fix.** A partition's batches take turns at 32 [keys that last](keys-forgotten-too-soon.md), and each carries the commit as its memo. So the cluster logs a batch and the knowledge of it in one record. The commit now lists which offsets of which leader epochs have had a verdict. A source that takes a partition reads the 32 turns. If one is later than the commit's, it takes the list from that memo, and repeats the memo's batches that had arrived, to hear which records were rejected. It then reads from the operator's offset, and sends only what is not on the list.
 
+The same memo shows when retention has deleted records after the offsets expired, which the source now reports. Records that a deposed leader took with it, that compaction removed, or that went with a deleted topic before any source saw them leave no trace in Kafka or the cluster, so nothing can report those.
+
 **What was rejected.** Keys made from offsets: a reset lands in the middle of a batch, and nothing tells where that began. One high-water mark: a reset is also how one loads the history before `--from latest`, or rereads records after wrong field options, and both would have been skipped. Finishing the old batches with their letters: a reset is the way past a record whose letter Kafka refuses.
 
 **Tests.** `ForgetfulGroupTest`, `JudgedTest`, `BookmarkTest.noLaterBatchTakesTheKey…`. `ChangedLogTest.anOffsetThatAToolMoved…` used to assert the double count.

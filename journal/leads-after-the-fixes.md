@@ -18,6 +18,5 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Clients
 
-- A reader that resumes a stream across a restore is not told that those windows are made again.
-- `/v1/events` sends no first `id`, so a browser whose node dies before the first event resumes at the latest window.
+- A reader that resumes a stream across a restore is told only if it names the cluster, which a browser's `EventSource` cannot.
 - For jobs without passes, later input in scratch files counts against the room that is kept for the open window.

@@ -109,6 +109,14 @@ final class Closer {
         return partitions;
     }
 
+    boolean isLive() {
+        return watermark.isLive(cluster);
+    }
+
+    long fastestTime() {
+        return watermark.fastestTime();
+    }
+
     Standing standingOf(int partition) {
         return watermark.standingOf(partition);
     }

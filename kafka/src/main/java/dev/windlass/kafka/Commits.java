@@ -18,7 +18,7 @@ import org.apache.kafka.common.KafkaException;
  *
  * <pre>
  * windlass 5 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID OFFSET EPOCH DEBT_LENGTH,[GAP:LENGTH:REASON,]...
- *     PAGE_SERIES:FROM:UNTIL FIRM_TIME LINKS RECOVERED_AT TURN READ_RANGES REJECTED_RANGES
+ *     PAGE_SERIES:FROM:UNTIL FIRM_TIME LINKS RECOVERED_AT CLEARED TURN READ_RANGES REJECTED_RANGES
  *     and then as in format 4, from LEADER_EPOCH on
  * windlass 4 TOPIC_ID OFFSET LEADER_EPOCH [EPOCH:REACHED,]... TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
  *     [lost [KEY END_OFFSET END_EPOCH]...]
@@ -46,7 +46,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         words.add(debt.pages().series() + ":" + debt.pages().from() + ":"
                 + debt.pages().until());
         Times times = bookmark.times();
-        words.add(times.firm() + " " + times.links() + " " + times.recoveredAt());
+        words.add(times.firm() + " " + times.links() + " " + times.recoveredAt() + " " + times.cleared());
         Judged judged = bookmark.judged();
         words.add(judged.turn() + " " + wordOf(judged.read()) + " " + wordOf(judged.rejected()));
         Progress progress = bookmark.progress();
@@ -151,18 +151,19 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         }
         Position position = new Position(Long.parseLong(words.get(1)), Integer.parseInt(words.get(2)));
         String[] pages = words.get(4).split(":", -1);
-        long[] numbers = words.subList(5, 9).stream().mapToLong(Long::parseLong).toArray();
-        Bookmark rest = bookmarkWithEpochs(position, from(11, words));
+        long[] numbers =
+                words.subList(5, 10).stream().mapToLong(Long::parseLong).toArray();
+        Bookmark rest = bookmarkWithEpochs(position, from(12, words));
         return new Bookmark(
                 rest.progress(),
                 debt(
                         committedOffset,
                         words.get(3),
                         new Debt.Pages(pages[0], Long.parseLong(pages[1]), Long.parseLong(pages[2]))),
-                new Times(numbers[0], rest.times().tip(), rest.times().last(), numbers[1], numbers[2]),
+                new Times(numbers[0], rest.times().tip(), rest.times().last(), numbers[1], numbers[2], numbers[3]),
                 rest.intents(),
                 rest.lost(),
-                new Judged(numbers[3], ranges(words.get(9)), ranges(words.get(10))));
+                new Judged(numbers[4], ranges(words.get(10)), ranges(words.get(11))));
     }
 
     static Debt debt(long from, String word, Debt.Pages pages) {

@@ -28,6 +28,7 @@ record Delivery(
         DeadLetters deadLetters,
         Status cluster,
         ClusterClock clock,
+        boolean isLive,
         Memos memos,
         Bookmark bookmark,
         long heldTime) {
@@ -38,9 +39,14 @@ record Delivery(
     /** A timestamp further before its link, such as 0 or one in seconds, does not tell when the record was written. */
     private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
 
-    /** What became of a batch's records. {@code shownTimes} are those that tell how far its partition has come, in order. Those that are {@code kept} had a verdict before. */
+    /**
+     * What became of a batch's records.
+     *
+     * @param shownTimes those that tell how far its partition has come, in order
+     * @param links how many keep the partition from being idle. In a backfill late ones do, since timely ones may follow them.
+     */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Judgement(long[] shownTimes, long accepted, long kept, List<Letter> letters) {
+    record Judgement(long[] shownTimes, long accepted, long links, List<Letter> letters) {
         /** Returns the records that are certain to be in no window. */
         List<Judged.Range> rejected() {
             return letters.stream()
@@ -91,10 +97,13 @@ record Delivery(
             letters.add(Letter.rejected(records.get(place), intent.hasTurn() ? rejection : doubted(rejection)));
         }
         letters.sort(Comparator.comparingLong(letter -> letter.record().offset()));
+        long rejected = letters.stream()
+                .filter(letter -> isLive || !letter.reason().equals("late"))
+                .count();
         return new Judgement(
                 Arrays.stream(times).filter(time -> time != Times.UNKNOWN).toArray(),
                 verdict.accepted(),
-                records.size() - verdict.accepted() - letters.size(),
+                records.size() - rejected,
                 letters);
     }
 

@@ -137,6 +137,11 @@ final class Feed {
                 bookmark.times().withFirm(Math.max(bookmark.times().firm(), time)));
     }
 
+    /** Takes a time that holds the window of every undelivered link that a producer had kept back. */
+    void noteCleared(long time) {
+        bookmark = bookmark.withTimes(bookmark.times().clearedUntil(time));
+    }
+
     /** Tells the partition's later readers, and sources that start, how long to wait for its producers. */
     void noteRecovery(long recoveredAt) {
         bookmark = bookmark.withTimes(bookmark.times().recoveringUntil(recoveredAt));
@@ -160,7 +165,7 @@ final class Feed {
         if (outcome.posting().isOwed()) {
             owed.add(judgement.letters(), outcome.posting().attempt());
         }
-        Times times = bookmark.times().after(judgement.shownTimes()).counting(judgement.accepted() + judgement.kept());
+        Times times = bookmark.times().after(judgement.shownTimes()).counting(judgement.links());
         bookmark = bookmark.settling(
                         times.withFirm(recentTimes.add(judgement.shownTimes()).orElse(times.firm())),
                         judgement.rejected())

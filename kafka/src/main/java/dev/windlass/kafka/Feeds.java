@@ -246,12 +246,29 @@ final class Feeds implements ConsumerRebalanceListener {
         Judged judged = recalled.remove(partition);
         if (judged != null) {
             before = before.recalling(judged);
+            if (known.isEmpty()) {
+                reportDeleted(partition, judged, before.offset());
+            }
         }
         Bookmark after = before.in(log);
         reportLoss(partition, before, after);
         consumer.seek(partition, after.offset());
         waiting.remove(partition);
         feeds.put(partition, new Feed(partition, log, after, recall.memos().apply(partition.partition())));
+    }
+
+    /** With no offset, the group starts at the oldest record, wherever it had come to. */
+    private void reportDeleted(TopicPartition partition, Judged judged, long logStart) {
+        long readUntil =
+                judged.read().isEmpty() ? logStart : judged.read().getLast().until();
+        if (readUntil < logStart) {
+            losses.incrementAndGet();
+            LOG.warn(
+                    "Kafka has lost the group's offset of {}, and deleted offsets {} to {}, which this cluster has not had",
+                    partition,
+                    readUntil,
+                    logStart - 1);
+        }
     }
 
     private void reportLoss(TopicPartition partition, Bookmark before, Bookmark after) {

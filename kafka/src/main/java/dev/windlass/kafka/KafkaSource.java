@@ -140,6 +140,7 @@ public final class KafkaSource {
                     deadLetters,
                     closer.cluster(),
                     closer.clock(),
+                    closer.isLive(),
                     memos.apply(partition),
                     bookmark,
                     closer.timeHeldBy(partition));

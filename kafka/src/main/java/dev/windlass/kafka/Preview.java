@@ -47,6 +47,11 @@ final class Preview {
                 : Math.min(reached - graceMillis, earliest) + graceMillis;
     }
 
+    /** Returns the latest time that keeps the windows of all these links open, if there are no others. */
+    long latestSafeTime() {
+        return Math.min(earliest, nowMillis - graceMillis) + graceMillis;
+    }
+
     private LongStream timeShownBy(ConsumerRecord<byte[], byte[]> record) {
         try {
             var link = parser.parse(record);

@@ -29,8 +29,10 @@ final class Scouts implements AutoCloseable {
 
     private static final int OFFSETS_PER_STEP = 20_000;
 
-    /** @param end where the partition ended at {@code atMillis}, if the look has come that far */
-    private record Finding(Preview preview, @Nullable Position end, long atMillis) {}
+    /**
+     * @param end where the partition ended at {@code atMillis}, if the look has come that far
+     * @param coversKeptBack whether it has seen all that producers kept back after a failure */
+    private record Finding(Preview preview, @Nullable Position end, long atMillis, boolean coversKeptBack) {}
 
     private static final class Watch {
         long offset = -1;
@@ -101,17 +103,21 @@ final class Scouts implements AutoCloseable {
         TopicPartition partition = new TopicPartition(settings.topic(), feed.partition());
         long from = feed.bookmark().offset();
         long atMillis = standing.seenAt();
-        return background.submit(
-                () -> new Finding(preview, look(partition, from, end, preview) ? end : null, atMillis));
+        long keptBackUntil = standing.keptBackUntil();
+        return background.submit(() -> {
+            long until = look(partition, from, keptBackUntil, end, preview);
+            return new Finding(
+                    preview, until == end.offset() ? end : null, atMillis, keptBackUntil > 0 && until >= keptBackUntil);
+        });
     }
 
-    /** Tells whether it has come to the end. An open transaction stops it before. */
-    private boolean look(TopicPartition partition, long from, Position end, Preview preview)
+    /** Returns the offset that it has come to. An open transaction stops it before the end. */
+    private long look(TopicPartition partition, long from, long atLeastUntil, Position end, Preview preview)
             throws InterruptedException {
         try (Rereading log = new Rereading(settings, partition)) {
             long until = Math.min(end.offset(), log.logEnd());
             long next = from;
-            while (next < until && !preview.isComplete()) {
+            while (next < until && (next < atLeastUntil || !preview.isComplete())) {
                 long stepEnd = Math.min(until, next + OFFSETS_PER_STEP);
                 log.read(next, stepEnd, records -> {
                     if (records.stream()
@@ -122,7 +128,7 @@ final class Scouts implements AutoCloseable {
                 });
                 next = stepEnd;
             }
-            return next == end.offset();
+            return next;
         }
     }
 
@@ -135,6 +141,9 @@ final class Scouts implements AutoCloseable {
             throw Parcel.failureOf(trip);
         }
         Finding found = trip.resultNow();
+        if (found.coversKeptBack()) {
+            feed.noteCleared(found.preview().latestSafeTime());
+        }
         Times times = found.preview().times();
         long reached = times.firm();
         Position end = found.end();
@@ -147,7 +156,11 @@ final class Scouts implements AutoCloseable {
             } else if (found.atMillis() - watch.endSinceMillis
                             >= settings.idleAfter().toMillis()
                     && hidesNothing(feed, end)) {
-                reached = found.atMillis() - settings.idleBeyondGrace().toMillis();
+                reached = Math.max(
+                        reached,
+                        closer.isLive()
+                                ? found.atMillis() - settings.idleBeyondGrace().toMillis()
+                                : closer.fastestTime());
             }
         }
         feed.noteReached(found.preview().limit(Math.min(reached, found.atMillis())));

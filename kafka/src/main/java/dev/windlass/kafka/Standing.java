@@ -1,6 +1,7 @@
 package dev.windlass.kafka;
 
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * So does one whose records up to such a moment were all rejected, since no window waits for those.
  *
  * <p>When a broker fails, producers keep their records back until they have noticed. So the partition gets no further than the
- * moment before the failure, until they have had time to send them.
+ * moment before the failure, until they have had time to send them, and all that Kafka had by then is read.
  */
 final class Standing {
     /** Kafka's producers wait this long for a leader that has gone silent, and others up to 10 s before they connect again. */
@@ -45,6 +46,10 @@ final class Standing {
     private long quietUntil = Times.UNKNOWN;
     private long healthyAt = Times.UNKNOWN;
     private long recoveredAt = Times.UNKNOWN;
+
+    /** Where the partition ended when the wait for its producers was over, until it has been read so far. */
+    private @Nullable Position keptBackEnd;
+
     private boolean interrupted;
     private boolean waitsForProducers = true;
 
@@ -67,7 +72,11 @@ final class Standing {
         seenAt = nowMillis;
         if (showsFailure(sighting)) {
             recoveredAt = nowMillis + RECOVERY.toMillis();
-        } else if (!isRecovering() && !sighting.hidesRecords()) {
+            keptBackEnd = null;
+        } else if (isRecovering() && seenAt >= recoveredAt) {
+            endRecoveryIfRead(sighting);
+        }
+        if (!isRecovering() && !sighting.hidesRecords()) {
             healthyAt = nowMillis;
         }
         interrupted = false;
@@ -88,11 +97,26 @@ final class Standing {
 
     /** Returns the time that the partition has reached. */
     long time() {
-        return Math.max(0, Math.min(deliveredTime(), isRecovering() && waitsForProducers ? healthyAt : seenAt));
+        long cleared = keptBackEnd == null || last == null
+                ? Times.UNKNOWN
+                : last.times().cleared();
+        return Math.max(
+                0,
+                Math.min(deliveredTime(), isRecovering() && waitsForProducers ? Math.max(healthyAt, cleared) : seenAt));
     }
 
-    /** Returns the time that it would have reached if no producer had kept anything back. Only this one waits for verdicts. */
-    long deliveredTime() {
+    /** Returns the time that it cannot pass without more verdicts. None of those can end the wait for producers. */
+    long timeAwaitingVerdicts() {
+        return keptBackEnd == null ? deliveredTime() : time();
+    }
+
+    /** Returns the offset before which links that producers kept back may be unread, if only those hold the partition, or else 0. */
+    long keptBackUntil() {
+        return keptBackEnd != null && time() < deliveredTime() ? keptBackEnd.offset() : 0;
+    }
+
+    /** Returns the time that it would have reached if no producer had kept anything back. */
+    private long deliveredTime() {
         long firm = last == null ? Times.UNKNOWN : last.times().firm();
         long reached = Math.max(firm, Math.max(provenTip, quietUntil));
         return Math.max(0, Math.min(reached, seenAt));
@@ -128,7 +152,7 @@ final class Standing {
         return seenAt;
     }
 
-    /** Returns until when its producers may keep records back. */
+    /** Returns until when its producers may keep records back, unless those have been read. */
     long recoveredAt() {
         return recoveredAt;
     }
@@ -159,7 +183,17 @@ final class Standing {
     }
 
     private boolean isRecovering() {
-        return seenAt < recoveredAt;
+        return recoveredAt != Times.UNKNOWN;
+    }
+
+    private void endRecoveryIfRead(Sighting sighting) {
+        Position end = Objects.requireNonNull(keptBackEnd == null ? sighting.end() : keptBackEnd);
+        keptBackEnd = end;
+        if (!waitsForProducers
+                || (sighting.read().epoch() == end.epoch() && sighting.read().offset() >= end.offset())) {
+            recoveredAt = Times.UNKNOWN;
+            keptBackEnd = null;
+        }
     }
 
     private static boolean isSamePlace(Sighting before, Sighting after) {

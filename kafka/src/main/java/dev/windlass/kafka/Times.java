@@ -6,15 +6,16 @@ package dev.windlass.kafka;
  * @param firm a time that so many of its latest links have reached that the unread ones need not be waited for
  * @param tip where its very last links stand. They may come from a fast clock, so unread links can still prove it wrong.
  * @param last the time of the last link
- * @param links how many of its links were accepted, or kept an earlier verdict
+ * @param links how many of its records have been links that a window may wait for
  * @param recoveredAt until when its producers may keep records back after a broker's failure
+ * @param cleared how far it may go although some of those records are not delivered
  */
-record Times(long firm, long tip, long last, long links, long recoveredAt) {
+record Times(long firm, long tip, long last, long links, long recoveredAt, long cleared) {
     static final long UNKNOWN = Long.MIN_VALUE;
     static final Times NONE = new Times(UNKNOWN, UNKNOWN, UNKNOWN);
 
     Times(long firm, long tip, long last) {
-        this(firm, tip, last, 0, UNKNOWN);
+        this(firm, tip, last, 0, UNKNOWN, UNKNOWN);
     }
 
     /** It takes two links in a row to move the tip, either way. */
@@ -25,18 +26,22 @@ record Times(long firm, long tip, long last, long links, long recoveredAt) {
             nextTip = Math.clamp(nextTip, Math.min(previous, time), Math.max(previous, time));
             previous = time;
         }
-        return new Times(firm, nextTip, previous, links, recoveredAt);
+        return new Times(firm, nextTip, previous, links, recoveredAt, cleared);
     }
 
     Times withFirm(long time) {
-        return new Times(time, tip, last, links, recoveredAt);
+        return new Times(time, tip, last, links, recoveredAt, cleared);
     }
 
     Times counting(long more) {
-        return new Times(firm, tip, last, links + more, recoveredAt);
+        return new Times(firm, tip, last, links + more, recoveredAt, cleared);
     }
 
     Times recoveringUntil(long time) {
-        return new Times(firm, tip, last, links, time);
+        return new Times(firm, tip, last, links, time, cleared);
+    }
+
+    Times clearedUntil(long time) {
+        return new Times(firm, tip, last, links, recoveredAt, time);
     }
 }

@@ -50,7 +50,7 @@ final class Watermark {
         boolean waitsForCluster = sightings.stream().anyMatch(sighting -> isHeldUpByCluster(sighting, cluster));
         held = holding ? held.plus(waitsForCluster ? Duration.ZERO : waited) : Duration.ZERO;
         boolean outOfPatience = held.compareTo(settings.maxHold()) >= 0;
-        boolean live = settings.live() || !cluster.isOnManualClock();
+        boolean live = isLive(cluster);
         long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
         long slowestActive = Long.MAX_VALUE;
         slowestWindow = Long.MAX_VALUE;
@@ -88,6 +88,16 @@ final class Watermark {
         return firstOpenWindow;
     }
 
+    /** Tells whether windows close as time passes, and not only as links show it. */
+    boolean isLive(Status cluster) {
+        return settings.live() || !cluster.isOnManualClock();
+    }
+
+    /** Returns the latest time that any partition has reached. */
+    long fastestTime() {
+        return standings.values().stream().mapToLong(Standing::time).reduce(0, Math::max);
+    }
+
     /** Notes that no broker answered. */
     void noteKafkaOutage() {
         standings.values().forEach(Standing::noteOutage);
@@ -96,7 +106,8 @@ final class Watermark {
     /** Returns the time whose window stays open until more of a partition's batches have their verdicts. */
     long timeHeldBy(int partition) {
         return Math.max(
-                0, standingOf(partition).deliveredTime() - settings.grace().toMillis());
+                0,
+                standingOf(partition).timeAwaitingVerdicts() - settings.grace().toMillis());
     }
 
     /** Tells whether a partition should wait for the others, so that the cluster need not keep many windows open. */

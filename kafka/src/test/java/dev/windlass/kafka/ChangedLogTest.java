@@ -186,6 +186,19 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
+    void recordsThatRetentionDeletedUnreadAreReportedThoughTheOffsetsHaveExpired() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        produce(0, 10, 30, 0);
+        deleteBefore(25);
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+
+        readUpTo(30);
+
+        assertThat(sources.getLast().source().stats().losses()).isOne();
+    }
+
+    @Test
     void recordsDeletedBeforeTheGroupBeganAreNoFault() throws Exception {
         produce(0, 0, 10, 0);
         deleteBefore(8);

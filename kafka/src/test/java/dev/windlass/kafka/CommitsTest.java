@@ -22,7 +22,7 @@ class CommitsTest {
         Bookmark bookmark = Bookmark.at(3)
                 .intendingUntil(new Position(5, 1))
                 .intendingUntil(new Position(8, 1))
-                .settling(new Times(6, 7, 8, 9, 10), List.of(new Judged.Range(1, 3, 4)))
+                .settling(new Times(6, 7, 8, 9, 10, 11), List.of(new Judged.Range(1, 3, 4)))
                 .in(new LeaderLog(2, new Position(5, 1), List.of(new Position(5, 1), new Position(9, 2))))
                 .movedTo(new Position(6, 2))
                 .intendingUntil(new Position(9, 2))

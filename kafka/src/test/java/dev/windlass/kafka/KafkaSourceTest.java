@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 
@@ -421,11 +422,48 @@ class KafkaSourceTest extends SourceFixture {
         for (int window = 0; window < 4; window++) {
             produce(0, window * links, (window + 1) * links, 1_000 * window + 500);
         }
+        produce(0, -2, 0, 9_000);
 
         start(Duration.ZERO, NEVER);
 
-        await(() -> committedOffsets() == 4L * links);
-        assertThat(cluster.accepted()).hasSize(4 * links).doesNotHaveDuplicates();
+        await(() -> committedOffsets() >= 4L * links);
+        assertThat(cluster.accepted()).hasSizeGreaterThanOrEqualTo(4 * links).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aLookAheadLeavesTheGraceToAQuietBackfill() throws Exception {
+        cluster.isOutOfMemory = true;
+        grace = Duration.ofSeconds(1);
+        produce(0, 0, 2, 2_500);
+        start(Duration.ZERO, NEVER);
+        await(() -> cluster.firstOpenWindow() > 0);
+        Thread.sleep(2_000);
+
+        produce(0, 2, 3, 1_900);
+        cluster.isOutOfMemory = false;
+
+        await(() -> committedOffsets() == 3);
+        assertThat(cluster.accepted()).isEqualTo(ids(3));
+    }
+
+    @Test
+    void inABackfillAPartitionThatIsStillSendingLateLinksIsNotIdle() throws Exception {
+        cluster.closeBefore(5);
+        produce(0, 0, 2, 1_000);
+        readUpTo(2);
+
+        String metadata = admin.listConsumerGroupOffsets(group)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition(topic, 0))
+                .metadata();
+        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
+            assertThat(topics.prepare(cluster.id)
+                            .readMemo(metadata.replace(' ', '/'))
+                            .times()
+                            .links())
+                    .isEqualTo(2);
+        }
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.windlass.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.ClientOptions;
@@ -96,6 +97,10 @@ abstract class SourceFixture {
     void createTopicAndProducer() throws Exception {
         admin.createTopics(newTopics()).all().get();
         createProducer();
+        // A leader that refuses a producer's first batch and then takes its second never takes the first.
+        var ends = producer.partitionsFor(topic).stream()
+                .collect(toMap(info -> new TopicPartition(topic, info.partition()), _ -> OffsetSpec.latest()));
+        admin.listOffsets(ends).all().get();
     }
 
     void createProducer() {

@@ -192,7 +192,8 @@ class WatermarkTest {
     @Test
     void aTrickleOfLinksDoesNotLeaveItsPartitionIdle() {
         for (int look = 1; look < 10; look++) {
-            assertThat(after(1, busy(10L * look, 5, 10L * look), lagging(1, 55))).isZero();
+            assertThat(after(1, busy(10L * look, 5, 10L * look), lagging(1, 55)))
+                    .isZero();
         }
     }
 
@@ -226,6 +227,32 @@ class WatermarkTest {
                 .isEqualTo(98);
         assertThat(after(29, reopened)).isEqualTo(98);
         assertThat(after(1, reopened)).isEqualTo(102);
+    }
+
+    @Test
+    void theWaitForProducersDoesNotEndOverUnreadRecords() {
+        cluster = WALL_CLOCK;
+        Times ahead = Times.NONE.withFirm(1_030_000);
+        assertThat(after(8, caughtUp(0, 985))).isEqualTo(100);
+        watermark.noteKafkaOutage();
+        assertThat(after(1, sighting(0, 990, Times.NONE, 990, false))).isEqualTo(100);
+
+        assertThat(after(30, sighting(0, 2_000, ahead, 3_000, false))).isEqualTo(100);
+        assertThat(watermark.timeHeldBy(0)).isLessThan(1_010_000);
+        assertThat(after(1, sighting(0, 2_000, ahead.clearedUntil(1_015_000), 3_500, false)))
+                .isEqualTo(101);
+        assertThat(after(1, sighting(0, 3_000, ahead.counting(1_000), 4_000, false)))
+                .isEqualTo(102);
+        assertThat(watermark.standingOf(0).recoveredAt()).isEqualTo(Times.UNKNOWN);
+    }
+
+    @Test
+    void aSourceThatStartsAfterThatWaitFirstReadsWhatProducersKeptBack() {
+        cluster = WALL_CLOCK;
+        Times times = Times.NONE.withFirm(1_000_000).recoveringUntil(990_000);
+
+        assertThat(after(0, sighting(0, 7, times, 9, false))).isEqualTo(98);
+        assertThat(after(1, sighting(0, 9, times, 12, false))).isEqualTo(99);
     }
 
     private static Sighting rubbish(long offset, long end) {

@@ -97,7 +97,8 @@ record Ingest(Backend backend) {
                     turn));
         }
         if (!batch.isCoveredBy(verdict)) {
-            throw new Problem(422, READ_OTHERWISE);
+            // A 4xx would say that none of its links is in.
+            throw new Problem(500, READ_OTHERWISE);
         }
         // The verdict may be that of an earlier request with this key, which met another list.
         AccountFilter.Outcome denial = Arrays.equals(verdict.note(), now.note())

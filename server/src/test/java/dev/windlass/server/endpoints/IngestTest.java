@@ -81,9 +81,9 @@ class IngestTest extends ServedInMemory {
                         .get("accepted")
                         .asInt())
                 .isOne();
-        node.links("nan", json, (link + ", \"score\": NaN}").getBytes(UTF_8)).problem(422, "earlier release");
-        node.links("op", json, (link + ", \"op\": \"d\"}").getBytes(UTF_8)).problem(422, "earlier release");
-        node.csv("fraction", "a,b,1970-01-01T00:00:03.0000000001Z").problem(422, "earlier release");
+        node.links("nan", json, (link + ", \"score\": NaN}").getBytes(UTF_8)).problem(500, "earlier release");
+        node.links("op", json, (link + ", \"op\": \"d\"}").getBytes(UTF_8)).problem(500, "earlier release");
+        node.csv("fraction", "a,b,1970-01-01T00:00:03.0000000001Z").problem(500, "earlier release");
     }
 
     @Test
@@ -93,8 +93,8 @@ class IngestTest extends ServedInMemory {
 
         assertThat(node.csv("same", "4,5,6\n,5,6").json().get("accepted").asInt())
                 .isOne();
-        node.csv("none", "4,5,6\n4,5,6").problem(422, "earlier release");
-        node.csv("other", "4,,6\n4,5,6").problem(422, "earlier release");
+        node.csv("none", "4,5,6\n4,5,6").problem(500, "earlier release");
+        node.csv("other", "4,,6\n4,5,6").problem(500, "earlier release");
     }
 
     @Test
