@@ -13,4 +13,4 @@ under the id of one of that cluster's nodes, fetched its copies, raised its gene
 
 **Test.** `ForeignDirectoryTest.anEmptyNodeDoesNotServe…`.
 
-**Left.** The node has taken the identity by then, so its directory must be emptied again, which its log says once it meets its own cluster. Two lists with the same voters and the same size count as one.
+**Left.** The node has taken the identity by then, so its directory must be emptied again, which its log says once it meets its own cluster.

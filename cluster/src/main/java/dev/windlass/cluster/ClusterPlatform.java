@@ -1,5 +1,6 @@
 package dev.windlass.cluster;
 
+import dev.windlass.cluster.disk.ClusterStamp;
 import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.cluster.disk.DirectorySize;
 import dev.windlass.cluster.disk.FileScratch;
@@ -21,7 +22,6 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.platform.ThreadScheduler;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.UUID;
@@ -52,7 +52,8 @@ public final class ClusterPlatform implements AutoCloseable {
         ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
         try {
             DataDirectory directory = own(DataDirectory.open(config));
-            if (Files.exists(BookKeeperLedgers.directoryOf(config))) {
+            // An empty ledgers/ may be a new volume.
+            if (!new ClusterStamp(BookKeeperLedgers.directoryOf(config)).read().isEmpty()) {
                 known.noteServed();
             }
             Path copies = config.dataDir().resolve("copies");

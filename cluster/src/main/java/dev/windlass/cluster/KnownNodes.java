@@ -91,6 +91,10 @@ public final class KnownNodes {
         listeners.forEach(listener -> listener.accept(before, heard));
         if (heard.is(id, NodeList.State.RETIRED)) {
             depart(new Departure(Departure.STAY_DOWN, "it has been retired. Its data is no longer needed"));
+        } else if (served && isExpected()) {
+            depart(new Departure(
+                    Departure.STAY_DOWN,
+                    "it is to join the cluster, and its data directory has been in use. Start it on an empty one"));
         } else if (served && id < heard.size() && !isListed(heard)) {
             depart(
                     new Departure(
@@ -156,7 +160,7 @@ public final class KnownNodes {
 
     /** Tells whether this process has been announced, and has passed all checks that come before its admission. */
     public boolean isWaitingToJoin() {
-        return waiting && isExpected();
+        return waiting && isExpected() && !departure.isDone();
     }
 
     /** Tells whether this process should vote, and cannot until its disk takes writes again. */

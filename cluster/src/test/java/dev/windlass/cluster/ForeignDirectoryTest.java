@@ -261,20 +261,63 @@ class ForeignDirectoryTest {
         assertThat(damaged.config().known().list()).isEqualTo(changed);
     }
 
-    @Test
-    void anEmptyNodeDoesNotServeAClusterThatWasStartedWithAnotherList() throws Exception {
+    /** The lists differ in the address of a voter, or in that of the node itself. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void anEmptyNodeDoesNotServeAClusterThatWasStartedWithAnotherList(int moved) throws Exception {
         for (int id = 0; id < 5; id++) {
             start(LATER, id, 6);
         }
         running.getFirst().platform();
         List<NodeAddress> other = new ArrayList<>(config(LATER, 0, 6).nodes());
-        other.set(4, config(LATER, 0, 7).nodes().getLast());
+        other.set(moved, config(LATER, 0, 7).nodes().getLast());
 
         Node stray = start(new NodeConfig(5, other, directory("empty", 5), "127.0.0.1"));
 
         assertThatThrownBy(() -> stray.start().get(8, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
         stop(stray);
         start(LATER, 5, 6).platform();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplacementOffersToJoinWithAnEmptyVolumeButNotWithAUsedOne(boolean used) throws Exception {
+        List<Node> nodes = start(LATER, LATER, LATER);
+        for (Node node : nodes) {
+            node.platform();
+        }
+        NodeList first = nodes.getFirst().config().known().list();
+        NodeAddress spare = config(LATER, 0, 4).nodes().getLast();
+        NodeList replacing = new NodeList(
+                first.cluster(),
+                1,
+                0,
+                first.entries(),
+                new NodeList.Step(List.of(new NodeList.Newcomer(2, spare)), List.of()),
+                List.of());
+        NodeRegister register = nodes.getFirst().start().get().nodeRegister();
+        while (register.read().version() == 0) {
+            register.replace(first, replacing);
+        }
+        Path ledgers = Files.createDirectories(directory("spare", 2).resolve("ledgers"));
+        if (used) {
+            new ClusterStamp(ledgers).write(nodes.getFirst().platform().cluster());
+        }
+
+        KnownNodes newcomer = start(
+                        new NodeConfig(2, replacing.addressesAfterStep(), directory("spare", 2), "127.0.0.1"))
+                .config()
+                .known();
+        while (!newcomer.isWaitingToJoin() && !newcomer.departure().isDone()) {
+            Thread.sleep(20);
+        }
+
+        if (used) {
+            assertThat(newcomer.departure().get().reason()).contains("Start it on an empty one");
+            Thread.sleep(2_000);
+        }
+        assertThat(newcomer.departure().isDone()).isEqualTo(used);
+        assertThat(newcomer.isWaitingToJoin()).isEqualTo(!used);
     }
 
     /** Starts three nodes, and stops them once they have stored the cluster's name and added to its lineage. */

@@ -95,7 +95,7 @@ final class GateServer implements Closeable {
         if (config.tls().isPresent() && config.tls().get().hasLeft(socket)) {
             // The list shows it that it has left. Among silent peers it would wait for good, or found another cluster.
             if (question instanceof GateQuestion.ExchangeLists) {
-                PeerCalls.introduce(out, config.known());
+                PeerCalls.introduce(caller, out, config.known());
                 out.flush();
             }
             throw new ProtocolException("its certificate is for a host that has left the cluster");

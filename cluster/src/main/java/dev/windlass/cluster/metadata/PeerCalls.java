@@ -40,7 +40,11 @@ public final class PeerCalls {
         }
     }
 
-    private record Reply(@Nullable NodeList list, boolean waitingToJoin, boolean unconfirmed) {}
+    private record Reply(
+            @Nullable NodeList list,
+            boolean waitingToJoin,
+            boolean unconfirmed,
+            @Nullable NodeAddress caller) {}
 
     private record Restarting() {}
 
@@ -55,6 +59,26 @@ public final class PeerCalls {
             Reply reply = call.read(INTRODUCTION);
             return new Introduction(
                     call.greeting(), Optional.ofNullable(reply.list()), reply.unconfirmed(), reply.waitingToJoin());
+        }
+    }
+
+    /**
+     * Fails unless a peer was started with the same list as this node. A greeting covers only the voters and the size, so a node
+     * whose disk has never served must also be where the peer has it. Otherwise it may be the twin of a running node.
+     */
+    public static void requireSameFirstList(NodeConfig config, int peer) throws IOException {
+        NodeAddress address = config.known().list().addressOf(peer);
+        try (GateCall call =
+                new GateCall(config, peer, address, new GateQuestion.ExchangeLists(null, false), TIMEOUT_MILLIS)) {
+            call.greeting().requireSameList(config);
+            NodeAddress listed = call.read(INTRODUCTION).caller();
+            if (listed != null
+                    && !listed.equals(config.self())
+                    && !config.known().hasServed()) {
+                throw new IOException(
+                        "it has node %d at %s, so this process does nothing until 'windlass nodes replace %d %s'"
+                                .formatted(config.id(), listed, config.id(), config.self()));
+            }
         }
     }
 
@@ -79,12 +103,18 @@ public final class PeerCalls {
                 .filter(list -> list.cluster() == known.list().cluster()
                         || (known.list().version() == 0 && caller.cluster().isPresent() && known.isListed(list)));
         new Introduction(caller, offered, question.unconfirmed(), false).adoptList(known);
-        introduce(out, known);
+        introduce(caller, out, known);
     }
 
-    static void introduce(DataOutputStream out, KnownNodes known) throws IOException {
+    static void introduce(Greeting caller, DataOutputStream out, KnownNodes known) throws IOException {
         NodeList own = known.list();
-        INTRODUCTION.write(out, new Reply(unlessFirst(own), known.isWaitingToJoin(), !known.isConfirmed(own)));
+        INTRODUCTION.write(
+                out,
+                new Reply(
+                        unlessFirst(own),
+                        known.isWaitingToJoin(),
+                        !known.isConfirmed(own),
+                        own.addressOf(caller.sender())));
     }
 
     static void answerRestart(DataOutputStream out, KnownNodes known) throws IOException {

@@ -85,9 +85,7 @@ public final class ListFollower implements AutoCloseable {
     private void requireSameFirstList() throws IOException {
         int voter = ThreadLocalRandom.current().nextInt(config.voters().size());
         try {
-            PeerCalls.exchangeLists(config, voter, config.voters().get(voter))
-                    .peer()
-                    .requireSameList(config);
+            PeerCalls.requireSameFirstList(config, voter);
         } catch (IOException e) {
             throw new IOException("node " + voter + " has not confirmed it: " + e.getMessage(), e);
         }
