@@ -222,7 +222,8 @@ class ForeignDirectoryTest {
                         2,
                         1,
                         NodeList.first(drilled).entries(),
-                        NodeList.Step.NONE, List.of()));
+                        NodeList.Step.NONE,
+                        List.of()));
 
         List<Node> nodes = start(LATER, LATER, LATER, LATER, LATER);
 
