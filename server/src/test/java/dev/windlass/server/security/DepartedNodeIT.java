@@ -72,7 +72,7 @@ class DepartedNodeIT {
         NodeConfig intruder = new NodeConfig(0, caller.known(), directory, LEAVING, Optional.of(departed));
         assertThat(PeerCalls.exchangeLists(intruder, 1, caller.nodes().get(1)).list())
                 .isPresent();
-        assertThatThrownBy(() -> PeerCalls.restart(intruder, 1)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> PeerCalls.restart(intruder, 1, () -> true)).isInstanceOf(IOException.class);
 
         replaceLast(admin, List.of(first.get(0), first.get(1), address(LEAVING, 4)), credentials);
     }
