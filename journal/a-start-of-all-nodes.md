@@ -142,7 +142,7 @@ gave way, which it does at most once a minute. But so did each successor, every 
 On the 25 machines the leader also gave way once, 5 s after the first plan, while its node was restoring.
 
 A rest that all voters share would end that. We did not build it, because a leader that really becomes slow soon after another has crashed would then stay for up to a minute. The
-successor would have to learn that its predecessor gave way, and did not fail.
+successor would have to learn that its predecessor gave way, and did not fail. It was [built later](start-short-of-cpu.md), and was the smaller part of the cure.
 
 ## At full size
 

@@ -8,15 +8,21 @@ import dev.windlass.cluster.Port;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.zookeeper.common.Time;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.slf4j.Logger;
@@ -96,6 +102,27 @@ final class EmbeddedServer extends QuorumPeer {
         getQuorumCnxManager().softHalt();
     }
 
+    /** Has the time limits follow this process's {@link Starvation}. Call it every 100 ms or so. */
+    void adjustLimits() {
+        int silenceMillis = ZooKeeperSettings.silenceMillis(patience);
+        if (silenceMillis != getSyncLimit() * getTickTime()) {
+            ZooKeeperSettings.applyLimits(this, patience, database.getNodeCount());
+        }
+        // Until then, the sockets have the longer limit for joining.
+        if (getZabState() == ZabState.BROADCAST) {
+            for (Socket socket : quorumSockets()) {
+                try {
+                    // A leader cannot tell here which followers are still joining. It also counts ticks, and those
+                    // follow a shorter limit.
+                    socket.setSoTimeout(
+                            leader == null ? silenceMillis : Math.max(silenceMillis, socket.getSoTimeout()));
+                } catch (SocketException _) {
+                    // It is closed, and the next one gets the new limit.
+                }
+            }
+        }
+    }
+
     /** Gives way if this server leads slowly, or the coordinator has found its node slow, and the others can form a quorum without it. Call it every 100 ms or so. */
     void checkPace(boolean nodeIsSlow) {
         Leader leading = leader;
@@ -119,6 +146,7 @@ final class EmbeddedServer extends QuorumPeer {
         if (getZabState() == ZabState.BROADCAST) {
             leaderlessSinceMillis = Time.currentElapsedTime();
         } else if (state == ZabState.BROADCAST) {
+            pace.noteElection(Time.currentElapsedTime());
             LOG.info(
                     "Node {} leads the voters in epoch {}. This voter was without a leader for {} ms",
                     getLeaderId() % IDS_PER_ELECTORATE,
@@ -163,7 +191,7 @@ final class EmbeddedServer extends QuorumPeer {
                 interrupt();
             }
         }
-        setInitLimit(ZooKeeperSettings.joinTicks(patience, database.getNodeCount()));
+        ZooKeeperSettings.applyLimits(this, patience, database.getNodeCount());
         return super.makeLEStrategy();
     }
 
@@ -201,6 +229,19 @@ final class EmbeddedServer extends QuorumPeer {
             }
         }
         return database.getDataTreeLastProcessedZxid();
+    }
+
+    /** Returns this server's connection to its leader, or those to its followers. */
+    private List<Socket> quorumSockets() {
+        Leader leading = leader;
+        Follower following = follower;
+        if (leading != null) {
+            return leading.getForwardingFollowers().stream()
+                    .map(LearnerHandler::getSocket)
+                    .toList();
+        }
+        return Stream.ofNullable(following == null ? null : following.getSocket())
+                .toList();
     }
 
     /** The leader's main loop notices that its server has stopped, and returns to the election. */

@@ -26,8 +26,12 @@ final class GateProtocol {
 
     static Answers.Answer askStanding(NodeConfig config, Electorate electorate, int voter) throws IOException {
         var question = new GateQuestion.AskStanding(GateQuestion.Voter.of(electorate));
-        try (GateCall call =
-                new GateCall(config, voter, electorate.voters().get(voter), question, STANDING_TIMEOUT_MILLIS)) {
+        try (GateCall call = new GateCall(
+                config,
+                voter,
+                electorate.voters().get(voter),
+                question,
+                STANDING_TIMEOUT_MILLIS * Starvation.factorOfProcess())) {
             return new Answers.Answer(call.cluster(), call.read(STANDING));
         }
     }
@@ -36,8 +40,12 @@ final class GateProtocol {
     static void copyHistory(NodeConfig config, Electorate electorate, int voter, Path directory) throws IOException {
         DurableFiles.createDirectories(directory);
         var question = new GateQuestion.AskHistory(GateQuestion.Voter.of(electorate));
-        try (GateCall call =
-                new GateCall(config, voter, electorate.voters().get(voter), question, TRANSFER_TIMEOUT_MILLIS)) {
+        try (GateCall call = new GateCall(
+                config,
+                voter,
+                electorate.voters().get(voter),
+                question,
+                TRANSFER_TIMEOUT_MILLIS * Starvation.factorOfProcess())) {
             for (String name : call.read(LISTING).names()) {
                 if (!History.isPart(name)) {
                     throw new ProtocolException("Node " + voter + " sent a file that is no part of a history");

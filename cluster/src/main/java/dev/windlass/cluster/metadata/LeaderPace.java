@@ -8,15 +8,21 @@ import java.time.Duration;
  *
  * <p>It times one proposal after another, from when it is first seen until it is seen committed. A pause of the process
  * lengthens that time too, with or without proposals.
+ *
+ * <p>If all voters are slow, each successor would find the same, and elections only make it worse. So a leader does not time itself in
+ * its first minute, nor after that for as long as it has been starved without a break. The coordinator, which compares the nodes, can
+ * find it slow at any time.
  */
 final class LeaderPace {
     private static final Duration SLOW = Duration.ofMillis(400);
     /** Slow time counts against a leader, and other time for it. It takes more than one pause to reach this. */
     private static final Duration MAX_DEBT = Duration.ofMillis(2_500);
-    /** If all voters are slow, elections only make it worse, so a voter does not often give way. */
+    /** A voter does not often give way. */
     private static final Duration REST = Duration.ofMinutes(1);
 
     private final Patience patience;
+    private volatile long firstMinuteEndMillis = Long.MIN_VALUE;
+    private boolean timesItself;
     private boolean timing;
     private long timedPosition;
     private long timedSinceMillis;
@@ -27,9 +33,16 @@ final class LeaderPace {
         this.patience = patience;
     }
 
+    void noteElection(long nowMillis) {
+        firstMinuteEndMillis = nowMillis + patience.millis(REST);
+    }
+
     /** Takes one look at a leader's progress, and tells whether it should step down. Call it every 100 ms or so. */
     boolean isTooSlow(boolean nodeIsSlow, long nowMillis, long proposed, long committed) {
-        boolean tooSlow = nodeIsSlow || hasRunUpDebt(nowMillis, proposed, committed);
+        if (!timesItself && nowMillis >= firstMinuteEndMillis && !patience.isStarved()) {
+            timesItself = true;
+        }
+        boolean tooSlow = nodeIsSlow || (timesItself && hasRunUpDebt(nowMillis, proposed, committed));
         if (!tooSlow || nowMillis < restEndMillis) {
             return false;
         }
@@ -54,6 +67,7 @@ final class LeaderPace {
 
     /** Forgets what has been timed, because this voter does not lead or could not be replaced. */
     void reset() {
+        timesItself = false;
         timing = false;
         debtMillis = 0;
     }

@@ -36,8 +36,8 @@ final class Sessions implements AutoCloseable {
     private static final int CLUSTER_TRIES_PER_SECOND = 1_000;
 
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(3);
-    /** How long a retired session stays open for the answers that it still owes. */
-    private static final Duration LINGER = Duration.ofSeconds(1);
+    /** How long a retired session stays open for the answers that it still owes, which also tell how late the voters are. */
+    private static final Duration LINGER = Duration.ofSeconds(3);
 
     private static final long FIRST_HOMING_MILLIS = 250;
     private static final long MAX_HOMING_MILLIS = 16_000;
@@ -170,7 +170,7 @@ final class Sessions implements AutoCloseable {
         currentIsLastResort = config.known().isSlow(session.voter());
         tries = 0;
         nextVoter = home;
-        session.retired().thenRun(() -> after(LINGER, () -> discard(session)));
+        session.retired().thenRun(() -> after(strain.stretch(LINGER), () -> discard(session)));
         serveWaiters();
     }
 

@@ -158,10 +158,11 @@ public final class Voter implements AutoCloseable {
                     throw new IllegalStateException("ZooKeeper's main thread has ended");
                 }
                 checksWithoutLeader = running.isActive() ? 0 : checksWithoutLeader + 1;
-                if (checksWithoutLeader == CHECKS_BEFORE_RECONNECTING) {
+                if (checksWithoutLeader >= CHECKS_BEFORE_RECONNECTING * Starvation.factorOfProcess()) {
                     running.reconnectElection();
                     checksWithoutLeader = 0;
                 }
+                running.adjustLimits();
                 running.checkPace(config.known().isSlow(config.id()));
                 if (filesAreDamaged) {
                     mendFromMemory(running);

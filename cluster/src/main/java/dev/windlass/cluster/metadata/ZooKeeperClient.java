@@ -24,8 +24,8 @@ public final class ZooKeeperClient implements AutoCloseable {
     }
 
     public ZooKeeperClient(NodeConfig config) {
-        // The few voters stay impatient, since one of them must keep the coordinator's lease.
-        this.strain = new Strain(config.isVoter() ? 1 : config.nodes().size());
+        // The few voters stay impatient with silence, since one of them must keep the coordinator's lease.
+        this.strain = new Strain(config.isVoter() ? 1 : config.nodes().size(), Starvation::factorOfProcess);
         this.sessions = new Sessions(config, strain);
     }
 

@@ -14,7 +14,7 @@ final class ZooKeeperSettings {
     /** A large state is given longer, or no election could ever end. This is a tenth of one core's pace. */
     private static final int ZNODES_PER_JOIN_TICK = 2_500;
 
-    private static final int CONNECT_MILLIS = 1_000;
+    private static final Duration CONNECT = Duration.ofSeconds(1);
     private static final int MAX_SESSION_MILLIS = 60_000;
 
     /** Settings that ZooKeeper reads only from system properties, some of them as its classes are loaded. */
@@ -26,7 +26,7 @@ final class ZooKeeperSettings {
             Map.entry("zookeeper.preAllocSize", "1024"),
             // By default a voter without a quorum asks ever more rarely, up to once a minute.
             Map.entry("zookeeper.fastleader.maxNotificationInterval", "400"),
-            Map.entry("zookeeper.cnxTimeout", Integer.toString(CONNECT_MILLIS)),
+            Map.entry("zookeeper.cnxTimeout", Long.toString(CONNECT.toMillis())),
             Map.entry("zookeeper.nio.numSelectorThreads", "1"),
             Map.entry("zookeeper.nio.numWorkerThreads", "1"),
             Map.entry("zookeeper.commitProcessor.numWorkerThreads", "1"),
@@ -40,16 +40,21 @@ final class ZooKeeperSettings {
 
     static void applyTo(QuorumPeer peer, Patience patience) {
         peer.setTickTime(TICK_MILLIS);
-        peer.setSyncLimit((int) (patience.millis(SILENCE) / TICK_MILLIS));
-        peer.setInitLimit(joinTicks(patience, 0));
-        peer.setConnectToLearnerMasterLimit(CONNECT_MILLIS / TICK_MILLIS);
+        applyLimits(peer, patience, 0);
         peer.setMinSessionTimeout(2 * TICK_MILLIS);
         peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
         // Otherwise opening and closing a session are writes, and an election is followed by thousands of them.
         peer.enableLocalSessions(true);
     }
 
-    static int joinTicks(Patience patience, int znodes) {
-        return (int) (patience.millis(JOIN) / TICK_MILLIS) + znodes / ZNODES_PER_JOIN_TICK;
+    /** ZooKeeper reads these whenever it needs them, apart from the time-outs of sockets that are open. */
+    static void applyLimits(QuorumPeer peer, Patience patience, int znodes) {
+        peer.setSyncLimit(silenceMillis(patience) / TICK_MILLIS);
+        peer.setInitLimit((int) (patience.millisForOthers(JOIN) / TICK_MILLIS) + znodes / ZNODES_PER_JOIN_TICK);
+        peer.setConnectToLearnerMasterLimit((int) (patience.millisForOthers(CONNECT) / TICK_MILLIS));
+    }
+
+    static int silenceMillis(Patience patience) {
+        return (int) patience.millisForOthers(SILENCE);
     }
 }

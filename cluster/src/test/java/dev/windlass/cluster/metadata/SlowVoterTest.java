@@ -18,7 +18,7 @@ class SlowVoterTest {
     void aClientLeavesASlowVoterUnlessNoOtherAnswersAndReturnsLater() throws Exception {
         try (Voters voters = new Voters(root, 3)) {
             NodeConfig config = voters.config(0);
-            try (Sessions sessions = new Sessions(config, new Strain(1))) {
+            try (Sessions sessions = new Sessions(config, new Strain(1, () -> 1))) {
                 voters.start(voters.all());
                 voters.awaitServing(voters.all());
                 Voters.await("a session with voter 0", () -> voterOf(sessions) == 0);

@@ -11,7 +11,7 @@ class StrainTest {
 
     @Test
     void waitsDoubleFromTheSecondSilenceUpToALimitThatFollowsTheClustersSize() {
-        Strain strain = new Strain(1_000);
+        Strain strain = new Strain(1_000, () -> 1);
         assertThat(IntStream.range(0, 8).mapToObj(_ -> {
                     strain.noteSilence();
                     return strain.stretch(SECOND).toSeconds();
@@ -21,7 +21,7 @@ class StrainTest {
 
     @Test
     void onlyPromptAnswersShortenThemAgain() {
-        Strain strain = new Strain(200);
+        Strain strain = new Strain(200, () -> 1);
         IntStream.range(0, 100).forEach(_ -> strain.noteSilence());
         strain.noteAnswer(Duration.ofMillis(900));
         assertThat(strain.stretch(SECOND)).hasSeconds(4);
@@ -31,8 +31,20 @@ class StrainTest {
     }
 
     @Test
-    void aSmallClusterNeverWaitsLonger() {
-        Strain strain = new Strain(16);
+    void lateAnswersAndItsOwnStarvationMakeAnyClientWaitLonger() {
+        Strain strain = new Strain(1, () -> 2);
+        assertThat(strain.stretch(SECOND)).hasSeconds(2);
+
+        strain.noteAnswer(Duration.ofMillis(1_700));
+        assertThat(strain.stretch(SECOND)).hasSeconds(4);
+
+        strain.noteAnswer(Duration.ofMillis(5));
+        assertThat(strain.stretch(SECOND)).hasSeconds(3);
+    }
+
+    @Test
+    void silenceAloneNeverMakesASmallClusterWaitLonger() {
+        Strain strain = new Strain(16, () -> 1);
         IntStream.range(0, 100).forEach(_ -> strain.noteSilence());
         assertThat(strain.stretch(SECOND)).hasSeconds(1);
     }

@@ -96,10 +96,30 @@ class VoterFaultTest {
         }
     }
 
+    /** Each stop is longer than a silent leader is usually borne with. The first few may cost one, until the voters have learnt. */
+    @Test
+    void votersThatAreAllStarvedKeepOneLeaderAndReplaceASilentOneLater() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            startUnderLoad(voters);
+            int stopsSurvived = 0;
+            int writesBefore = 0;
+            for (int stops = 0; stopsSurvived < 5 || counter.newestSeen() == writesBefore; stops++) {
+                assertThat(stops).as("the stops until one leader lasts").isLessThan(25);
+                long epoch = voters.epoch();
+                writesBefore = stopsSurvived == 0 ? counter.newestSeen() : writesBefore;
+                stopAllForAWhile(voters);
+                stopsSurvived = voters.epoch() == epoch ? stopsSurvived + 1 : 0;
+            }
+
+            voters.signal(voters.leader(), "STOP");
+            awaitProgress();
+        }
+    }
+
     @Test
     void aVotersClientReturnsToItsOwnServer() throws Exception {
         try (Voters voters = new Voters(root, 3);
-                Sessions sessions = new Sessions(voters.config(0), new Strain(1))) {
+                Sessions sessions = new Sessions(voters.config(0), new Strain(1, () -> 1))) {
             voters.startProcesses(voters.all());
             voters.awaitServing(voters.all());
             voters.stop(0);
@@ -109,6 +129,18 @@ class VoterFaultTest {
 
             Voters.await("a session with voter 0", () -> voterOf(sessions) == 0);
         }
+    }
+
+    private static void stopAllForAWhile(Voters voters) throws Exception {
+        for (int voter : voters.all()) {
+            voters.signal(voter, "STOP");
+        }
+        Thread.sleep(2_000);
+        for (int voter : voters.all()) {
+            voters.signal(voter, "CONT");
+            Thread.sleep(300);
+        }
+        Thread.sleep(500);
     }
 
     private static int voterOf(Sessions sessions) throws Exception {

@@ -21,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /** Real voters on loopback, in this process or in their own, and the faults that tests give them. */
 final class Voters implements AutoCloseable {
@@ -161,14 +162,28 @@ final class Voters implements AutoCloseable {
 
     /** Returns "leader" or "follower", or an empty string for a voter that is no part of a working quorum. */
     String role(int voter) {
+        return statistic(voter, "Mode: ");
+    }
+
+    /** Returns the number of the leader's election, once there is a leader. */
+    long epoch() throws Exception {
+        String[] position = {""};
+        await("the leader's position", () -> {
+            position[0] = statistic(leader(), "Zxid: ");
+            return !position[0].isEmpty();
+        });
+        return ZxidUtils.getEpochFromZxid(Long.decode(position[0]));
+    }
+
+    private String statistic(int voter, String label) {
         try (Socket socket = new Socket()) {
             socket.connect(config(voter).listenAddress(Port.ZOOKEEPER_CLIENT), 1_000);
             socket.setSoTimeout(1_000);
             socket.getOutputStream().write("srvr".getBytes(US_ASCII));
             return new String(socket.getInputStream().readAllBytes(), US_ASCII)
                     .lines()
-                    .filter(line -> line.startsWith("Mode: "))
-                    .map(line -> line.substring("Mode: ".length()))
+                    .filter(line -> line.startsWith(label))
+                    .map(line -> line.substring(label.length()))
                     .findAny()
                     .orElse("");
         } catch (IOException _) {
