@@ -4,6 +4,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -59,6 +60,21 @@ public final class JournalView {
             }
         }
         return true;
+    }
+
+    /**
+     * Completes once this node can read the last record without the metadata store, or has failed to see to that. Any thread may call
+     * this.
+     */
+    public CompletableFuture<?> prepareToReadEnd() {
+        return outline.segments().reversed().stream()
+                .filter(segment -> segment.entries() > 0)
+                .findFirst()
+                .map(last -> storage.ledgers()
+                        .peek(last.ledgerId(), last.entries())
+                        .thenAccept(Ledgers.Reader::close)
+                        .exceptionally(_ -> null))
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 
     public List<Attachment> attachments() {

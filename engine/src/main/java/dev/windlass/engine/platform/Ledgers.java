@@ -34,6 +34,7 @@ public interface Ledgers {
 
     /**
      * Opens a ledger's first entries for reading, and leaves its writer alone. That writer must have had them confirmed.
+     * A ledger that this process has lately peeked at opens at once, and without the metadata store. Any thread may call this.
      */
     CompletableFuture<Reader> peek(long ledgerId, int entries);
 

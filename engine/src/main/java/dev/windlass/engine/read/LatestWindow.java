@@ -98,10 +98,15 @@ public final class LatestWindow {
         node.rpc().serveNoticesAside(Answer.class, this::count);
     }
 
-    /** Takes what a read of the control record has found. From then on this node answers as a voter. */
+    /**
+     * Takes what the first read of the control record has found. From then on this node answers as a voter. A later read may find a
+     * commit that the coordinator has not announced, and readers who were told of that would have to wait until it does.
+     */
     void noteStored(Publication stored) {
-        view.learn(stored);
-        hasReadRecord = true;
+        if (!hasReadRecord) {
+            view.learn(stored);
+            hasReadRecord = true;
+        }
     }
 
     /** Returns the latest publication that may be shown without a question. A later one may have been shown elsewhere. */

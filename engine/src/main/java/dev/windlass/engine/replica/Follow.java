@@ -45,7 +45,7 @@ public record Follow(int partition, int follower) implements Request<Follow.End>
         }
     }
 
-    /** Arrives before the owner reports a pass, and so before its commit. The follower's network thread confirms it. */
+    /** Arrives before the owner reports a pass, and so before its commit. The follower confirms it once it can read up to there without the voters. */
     public record Moved(int partition, End end) implements Request<Request.Done> {
         @Override
         public long doubtAfterMillis() {

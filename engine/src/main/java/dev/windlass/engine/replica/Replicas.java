@@ -5,6 +5,7 @@ import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
@@ -20,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -58,7 +58,9 @@ public final class Replicas implements LocalCopies {
         this.preloader = new Preloader(node, loading, new TreeMap<>(replicas));
         node.rpc().serveAside(Follow.Moved.class, moved -> {
             node.fibers().spawn(() -> noteMoved(moved));
-            return CompletableFuture.completedFuture(new Request.Done());
+            return new JournalView(node.storage(), moved.end().journal())
+                    .prepareToReadEnd()
+                    .thenApply(_ -> new Request.Done());
         });
         node.fibers().spawn(this::keepPagesSpare);
     }

@@ -2,9 +2,11 @@ package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.simulation.world.NodeProcess;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +23,7 @@ final class SimLedgers implements Ledgers {
 
     private final Site site;
     private final NodeProcess process;
+    private final Set<Long> peeked = new HashSet<>();
     private Set<Integer> avoided = Set.of();
     private Set<Integer> slow = Set.of();
 
@@ -65,12 +68,24 @@ final class SimLedgers implements Ledgers {
 
     @Override
     public CompletableFuture<Reader> peek(long ledgerId, int entries) {
-        return StoreCall.start(
-                site,
-                process,
-                Operation.LEDGER_READ,
-                this::reachesMetadata,
-                () -> new SimReader(site, process, site.ledgers().peek(ledgerId, entries)));
+        if (peeked.contains(ledgerId)) {
+            try {
+                return CompletableFuture.completedFuture(
+                        new SimReader(site, process, site.ledgers().peek(ledgerId, entries)));
+            } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+        return StoreCall.<Reader>start(
+                        site,
+                        process,
+                        Operation.LEDGER_READ,
+                        this::reachesMetadata,
+                        () -> new SimReader(site, process, site.ledgers().peek(ledgerId, entries)))
+                .thenApply(reader -> {
+                    peeked.add(ledgerId);
+                    return reader;
+                });
     }
 
     @Override

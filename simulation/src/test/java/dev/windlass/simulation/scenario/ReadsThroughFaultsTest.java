@@ -7,7 +7,6 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
 import dev.windlass.engine.ClusterStatus;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.world.NodeProcess;
@@ -21,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node fails and returns, and no read at another node waits for that. Each read asks every partition, and is checked. */
 class ReadsThroughFaultsTest {
@@ -109,12 +109,13 @@ class ReadsThroughFaultsTest {
     }
 
     /** The failure comes a little later in each run, so that it meets every stage of the commit. The coordinator lives on. */
-    @Test
-    @KnownBug(fails = "the read of node")
-    void whenTheMetadatasLeaderFailsDuringACommit() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whenTheMetadatasLeaderFailsDuringACommit(boolean eachPassHasItsOwnLedger) {
         for (int run = 0; run < 100; run++) {
             long delayMicros = run % 20 * 100L;
             Scenario s = scenario(run);
+            s.tuning = eachPassHasItsOwnLedger ? s.tuning.withSegmentBytes(1) : s.tuning;
             s.run(() -> {
                 warmUp(s);
                 int coordinator = nodeOf(s, Victim.COORDINATOR);

@@ -1,0 +1,17 @@
+# A read waited for the voters' election
+
+**Found by** the simulation, on fresh seeds.
+
+**How it showed.** When the node that led the metadata failed during a commit, reads took up to 2.5 s, and not 0.25 s.
+
+**Causes.** There were three, and each hid the next.
+
+| Cause | Fix |
+|---|---|
+| Every voter told readers of whatever it found in the control record. A commit could be there while the coordinator still waited to hear so, and had told no standby. | Only a voter's first read counts, which is all that its restart needs. |
+| The dead node's standbys had to look up the journal's ledger, which takes the metadata. | A standby looks a new ledger up before it confirms the pass. |
+| The simulated store asked the metadata at every look, where the real one remembers a ledger. | The port now promises that, and the simulation does the same. |
+
+**Test.** `ReadsThroughFaultsTest.whenTheMetadatasLeaderFailsDuringACommit`. It now also runs with a new ledger for each pass, so that remembering alone cannot pass it.
+
+**Cost.** A pass that begins a new ledger waits for one read of the metadata, within the 40 ms that it already allowed its standby.
