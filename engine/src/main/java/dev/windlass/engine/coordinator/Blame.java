@@ -78,7 +78,11 @@ final class Blame {
                         case DISK -> fullDisks(live);
                         case PEER -> endsOfBrokenLinks(live, members);
                         case STORAGE -> soleStuckMember(live, members);
-                        case SPEED -> quarantine.startRound(eachOf(live, (_, report) -> report.timings()), excused);
+                        case SPEED ->
+                            quarantine.startRound(
+                                    eachOf(live, (_, report) -> report.timings()),
+                                    excused,
+                                    loading.isAnyOwnerRestoring());
                     });
         }
         for (int node : live.keySet()) {

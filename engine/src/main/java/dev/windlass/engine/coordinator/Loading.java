@@ -80,6 +80,11 @@ final class Loading {
         return Outliers.isFarSlower((double) restoring.elapsed(), (double) usualMillis) ? Set.of() : unready;
     }
 
+    /** Tells whether any owner was not ready in the last round, whether or not it is excused. */
+    boolean isAnyOwnerRestoring() {
+        return restoring.isRunning();
+    }
+
     /** Returns the partitions that a node is loading. */
     static Set<Integer> partitionsOf(int node, Report report, Plan plan) {
         Set<Integer> partitions = new TreeSet<>();

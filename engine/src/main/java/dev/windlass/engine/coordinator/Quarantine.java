@@ -93,9 +93,10 @@ final class Quarantine {
      * Returns the nodes that lack speed in this round: those that are slow, suspects or untested.
      *
      * @param excused the nodes that have a reason to look slow
+     * @param restoring whether any owner is restoring, even one that has outlasted its excuse
      */
-    Set<Integer> startRound(Map<Integer, Timings> live, Set<Integer> excused) {
-        someAreLoading = !excused.isEmpty();
+    Set<Integer> startRound(Map<Integer, Timings> live, Set<Integer> excused, boolean restoring) {
+        someAreLoading = restoring || !excused.isEmpty();
         cases.keySet().removeIf(node -> !roster.lineup().contains(node));
         slowNodes().forEach(slow -> outliers.forget(slow.node()));
         suspects = outliers.review(live);

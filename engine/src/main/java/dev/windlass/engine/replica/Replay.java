@@ -5,12 +5,17 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Feeds a journal to a copy in memory, which must end in that journal. Each step on a compute thread leaves it consistent, so the
  * fiber may be cancelled at any wait.
  */
 record Replay(Fibers fibers, ReplicaSpace space) {
+    /** Every step waits for a core, which takes long on a starved machine. So a few small records do not get one of their own. */
+    private static final int LEAST_STEP_BYTES = 16 << 10;
+
     /** Fills an empty copy with the journal's checkpoint, if it has one. */
     void checkpointInto(MemoryCopy copy, JournalView journal) {
         long window = Anchor.checkpointOf(journal);
@@ -27,23 +32,38 @@ record Replay(Fibers fibers, ReplicaSpace space) {
         copy.startFromCheckpoint(window);
     }
 
-    /** Brings a copy to the journal's end, and returns how many bytes that took. */
-    long toEnd(MemoryCopy copy, JournalView journal) {
+    /** Brings a copy to the journal's end, runs {@code lastStep} on a compute thread, and returns how many bytes it has read. */
+    long toEnd(MemoryCopy copy, JournalView journal, Runnable lastStep) {
         if (!copy.end().isIn(journal)) {
             throw new IllegalStateException("The journal does not go on from " + copy.end());
         }
+        List<Logged> waiting = new ArrayList<>();
         long[] bytes = {0};
         journal.read(new Span(copy.end().position(), Long.MAX_VALUE), records -> {
-            fibers.compute(1, () -> {
-                for (Logged record : records) {
-                    bytes[0] += record.bytes().length;
-                    copy.replay(record, journal.stampOf(record.span()));
-                    space.spill(copy);
-                }
-            });
+            waiting.addAll(records);
+            bytes[0] += bytesOf(records);
+            if (bytesOf(waiting) >= LEAST_STEP_BYTES) {
+                fibers.compute(1, () -> apply(waiting, copy, journal));
+                waiting.clear();
+            }
             return true;
         });
-        copy.noteCheckpoint(Anchor.checkpointOf(journal));
+        fibers.compute(1, () -> {
+            apply(waiting, copy, journal);
+            copy.noteCheckpoint(Anchor.checkpointOf(journal));
+            lastStep.run();
+        });
         return bytes[0];
+    }
+
+    private void apply(List<Logged> records, MemoryCopy copy, JournalView journal) {
+        for (Logged record : records) {
+            copy.replay(record, journal.stampOf(record.span()));
+            space.spill(copy);
+        }
+    }
+
+    private static long bytesOf(List<Logged> records) {
+        return records.stream().mapToLong(record -> record.bytes().length).sum();
     }
 }

@@ -92,8 +92,7 @@ public final class Replica {
         MemoryCopy warm = memory().orElse(null);
         MemoryCopy copy = prove(journal);
         long loaded = fibers.now();
-        long bytesRead = replay.toEnd(copy, journal);
-        fibers.compute(1, () -> {
+        long bytesRead = replay.toEnd(copy, journal, () -> {
             copy.endAt(base);
             copy.state().buildIndexes();
             space.tryOnDisk(() -> disk.markAsStandby(false));
@@ -123,8 +122,7 @@ public final class Replica {
     /** Like {@link #followInMemory}, for a copy that may be needed only to write an image, and then needs no indexes. */
     void catchUp(JournalView journal, Committed committed) {
         MemoryCopy copy = prove(journal);
-        var _ = replay.toEnd(copy, journal);
-        fibers.compute(1, () -> copy.applyCommitted(committed));
+        var _ = replay.toEnd(copy, journal, () -> copy.applyCommitted(committed));
         settle(committed);
     }
 

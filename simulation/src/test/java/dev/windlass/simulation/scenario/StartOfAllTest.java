@@ -22,9 +22,6 @@ class StartOfAllTest {
     private static final int SETTLE_MILLIS = 5_000;
     private static final int LOOK_MILLIS = 100;
 
-    /** Fifteen steps of the slowest nodes. */
-    private static final int MAX_START_MILLIS = 120_000;
-
     /** A machine that restores has no processor time left for anything else. */
     private static final int BUSY_SLOWDOWN = 30;
 
@@ -43,6 +40,29 @@ class StartOfAllTest {
                     .isNotEmpty()
                     .as("no restoring node is called slow")
                     .noneMatch(status -> String.valueOf(status.blockedBy()).contains("far slower"));
+        });
+    }
+
+    /** The node takes so long that it is no longer excused, but the status has nothing better to say than that it restores. */
+    @Test
+    void aRestoringNodeIsNotCalledSlowBeforeItIsFoundSo() {
+        run(() -> {
+            s.submit(WINDOWS, 50);
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).kill());
+            setRestoring(LAST, true);
+            s.cluster.nodes().forEach(s.cluster::start);
+            s.world.start(() -> s.close(WINDOWS));
+            s.await("publish the window", () -> {
+                seen.add(s.clients.status());
+                return Long.valueOf(WINDOWS).equals(seen.getLast().published());
+            });
+            setRestoring(LAST, false);
+
+            assertThat(seen)
+                    .filteredOn(status -> status.nodes().stream().allMatch(node -> node.slow() == null))
+                    .extracting(ClusterStatus::blockedBy)
+                    .anyMatch(blocker -> blocker.startsWith("Node " + LAST + " is restoring"))
+                    .noneMatch(blocker -> blocker.contains("far slower"));
         });
     }
 
@@ -119,14 +139,14 @@ class StartOfAllTest {
         s.cluster.nodes().forEach(node -> setRestoring(node, true));
         s.cluster.nodes().forEach(s.cluster::start);
         s.world.start(() -> s.close(WINDOWS));
-        long deadline = s.world.millis() + MAX_START_MILLIS;
-        do {
-            assertThat(s.world.millis()).isLessThan(deadline);
-            s.world.sleep(LOOK_MILLIS);
-            seen.add(s.clients.status());
-            boolean planned = seen.getLast().epoch() > epoch;
-            seen.getLast().nodes().forEach(node -> setRestoring(node.id(), !planned || isRestoring(node)));
-        } while (!Long.valueOf(WINDOWS).equals(seen.getLast().published()));
+        s.clients.expect("publish the window", () -> {
+            do {
+                s.world.sleep(LOOK_MILLIS);
+                seen.add(s.clients.status());
+                boolean planned = seen.getLast().epoch() > epoch;
+                seen.getLast().nodes().forEach(node -> setRestoring(node.id(), !planned || isRestoring(node)));
+            } while (!Long.valueOf(WINDOWS).equals(seen.getLast().published()));
+        });
         s.cluster.nodes().forEach(node -> setRestoring(node, false));
     }
 
