@@ -52,7 +52,7 @@ record Readiness(NodeList list, ClusterStatus status) {
         }
         return obstacle()
                 .or(() -> stopping)
-                .or(() -> Optional.of("all nodes to answer")
+                .or(() -> Optional.of("all nodes to answer and to have their partitions")
                         .filter(_ -> fullDisks().findAny().isEmpty()));
     }
 

@@ -297,6 +297,7 @@ final class Coordinator {
                 closing.reasonToWait(),
                 closing.remarkOnClock(cell.value()),
                 budget.reserves(placement.unprotected()),
+                placement.isSettled(cell.value().plan()),
                 leastEcho);
     }
 

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the last attempt at the next window failed, if it did
  * @param reasonToWait why the first open window is open, if it is due and under no hold
  * @param remarkOnClock sentences that name a clock which may be wrong, or nothing
+ * @param settled whether no partition is waiting to be handed over
  * @param leastEcho a member is up only if it has answered the directive with this sequence, or a later one
  */
 record Diagnosis(
@@ -45,6 +46,7 @@ record Diagnosis(
         String reasonToWait,
         String remarkOnClock,
         ClusterStatus.Reserves reserves,
+        boolean settled,
         long leastEcho) {
     static final long ANY_ECHO = 0;
 
@@ -62,7 +64,7 @@ record Diagnosis(
                 !control.progress().isRestoring()
                         && reserves.shortage() == null
                         && roster.all(plan, report -> report.input().accepting()),
-                !roster.lineup().changing() && nodes.stream().allMatch(node -> node.state() == NodeState.UP),
+                settled && !roster.lineup().changing() && nodes.stream().allMatch(node -> node.state() == NodeState.UP),
                 control.published() == CarriedState.NO_WINDOW ? null : control.published(),
                 control.watermark().firstOpen(),
                 control.watermark().clock(),

@@ -15,6 +15,7 @@ import dev.windlass.engine.replica.CacheRoom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -134,6 +135,13 @@ final class Placement {
     /** Returns how many partitions a failure would have to restore from their journals. */
     int unprotected() {
         return unprotected;
+    }
+
+    /** Tells whether all partitions are where they are to stay, for as long as a plan has these members. */
+    boolean isSettled(Plan plan) {
+        return isReviewed(plan)
+                && Objects.requireNonNull(reviewed).members().equals(plan.members())
+                && handovers.isEmpty();
     }
 
     /** Tells whether to make a new plan for the same members, to carry out handovers. */

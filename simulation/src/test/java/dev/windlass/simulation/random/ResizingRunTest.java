@@ -11,6 +11,7 @@ import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.World;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,32 +66,26 @@ class ResizingRunTest {
             clients.awaitHealth();
             clients.verify(4);
 
-            // Handovers follow a node's return, and full replication does not wait for them.
-            clients.expect("spread the partitions evenly", () -> {
-                while (!isEven(partitionsOfEachNode(clients))) {
-                    world.sleep(250);
-                }
-            });
-            IntSummaryStatistics partitions = partitionsOfEachNode(clients);
+            // A node that keeps finding its files damaged is meant to own nothing for a time.
+            List<String> rests = world.runLog().linesWith("Other nodes take its partitions for");
+            world.sleep(
+                    rests.stream().mapToLong(ResizingRunTest::restMillis).max().orElse(0));
+            IntSummaryStatistics partitions = Stream.generate(clients::status)
+                    .filter(ClusterStatus::fullyReplicated)
+                    .findFirst()
+                    .orElseThrow()
+                    .nodes()
+                    .stream()
+                    .mapToInt(ClusterStatus.NodeStatus::partitions)
+                    .summaryStatistics();
             assertThat(partitions.getCount()).isEqualTo(cluster.site().lineup().count());
             assertThat(partitions.getSum()).isEqualTo(setup.settings().partitions());
-            assertThat(isEven(partitions)).isTrue();
+            assertThat(partitions.getMax() - partitions.getMin()).isLessThanOrEqualTo(1);
         });
     }
 
-    private static IntSummaryStatistics partitionsOfEachNode(Clients clients) {
-        return Stream.generate(clients::status)
-                .filter(ClusterStatus::fullyReplicated)
-                .findFirst()
-                .orElseThrow()
-                .nodes()
-                .stream()
-                .mapToInt(ClusterStatus.NodeStatus::partitions)
-                .summaryStatistics();
-    }
-
-    private static boolean isEven(IntSummaryStatistics partitions) {
-        return partitions.getMax() - partitions.getMin() <= 1;
+    private static long restMillis(String line) {
+        return 1_000 * (1 + Long.parseLong(line.replaceFirst(".* for (\\d+) s$", "$1")));
     }
 
     private static Lineup next(World world, Lineup now, int machines) {

@@ -83,6 +83,21 @@ class LargeClusterTest {
         });
     }
 
+    @Test
+    void theClusterIsFullyReplicatedOnlyOnceANodeThatHasReturnedHasItsPartitions() {
+        Scenario s = new Scenario(1);
+        s.run(() -> {
+            s.cluster.crash(4);
+            s.world.sleep(5_000);
+            s.cluster.start(4);
+            s.cluster.process(4).machine().setComputeDelayMillis(500);
+
+            s.await("be fully replicated", () -> s.clients.status().fullyReplicated());
+
+            assertThat(s.clients.status().nodes().get(4).partitions()).isEqualTo(s.partitions / s.nodes);
+        });
+    }
+
     /** Fewer journals may be opened at once than there are nodes, as in a cluster of a thousand. Each node has four. */
     @Test
     void aStartOfAllNodesLetsThemOpenTheirJournalsInTurn() {

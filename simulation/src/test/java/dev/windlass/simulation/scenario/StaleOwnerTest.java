@@ -122,8 +122,7 @@ class StaleOwnerTest {
         s.cluster.crash(node);
         s.world.sleep(5_000);
         s.cluster.start(node);
-        s.await("give the node work", () -> s.clients.status().nodes().get(node).partitions() > 0);
-        s.world.sleep(2_000);
+        s.world.sleep(15_000);
     }
 
     /** The status only counts each node's partitions. */
