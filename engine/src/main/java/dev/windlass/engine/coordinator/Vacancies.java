@@ -103,6 +103,7 @@ final class Vacancies {
     /** Returns a control record that may be claimed. */
     Cell<Control> await() {
         int version = Integer.MIN_VALUE;
+        long longestLookMillis = 0;
         Timeout unchanged = new Timeout(fibers::now);
         Timeout storeUp = new Timeout(fibers::now);
         Timeout sinceLook = Timeout.started(fibers::now);
@@ -110,11 +111,14 @@ final class Vacancies {
             long knownCrashedTerm = crashedTerm;
             long pauseMillis = WATCH_MILLIS;
             try {
+                long askedAt = fibers.now();
                 Cell<Control> cell = look();
                 if (cell.version() != version) {
                     version = cell.version();
                     unchanged.restart();
+                    longestLookMillis = 0;
                 }
+                longestLookMillis = Math.max(longestLookMillis, fibers.now() - askedAt);
                 // A gap means that the store was out, or that this voter was paused and may have been its leader.
                 if (!storeUp.isRunning() || sinceLook.hasReached(WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2)) {
                     storeUp.restart();
@@ -123,7 +127,7 @@ final class Vacancies {
                 if (holder >= 0 && unchanged.hasReached(Coordinator.LEASE_MILLIS / 2)) {
                     node.rpc().ping(holder);
                 }
-                long waitMillis = millisUntilVacant(cell, unchanged, storeUp);
+                long waitMillis = millisUntilVacant(cell, unchanged, storeUp, longestLookMillis);
                 if (waitMillis <= 0) {
                     return cell;
                 }
@@ -149,7 +153,7 @@ final class Vacancies {
         return cell;
     }
 
-    private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp) {
+    private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp, long lookMillis) {
         long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
         if (node.view().isSlow(node.id())) {
             // It stands only if no other voter does.
@@ -169,7 +173,12 @@ final class Vacancies {
         if (cell.version() == Metadata.ABSENT) {
             return 2 * staggerMillis - unchanged.elapsed();
         }
-        long overdueMillis = unchanged.elapsed() - TAKEOVER_MILLIS * patience() - staggerMillis;
+        // A slow store holds up the coordinator too, and for twice as long as a voter on its leader's node, which would
+        // take over.
+        long slowStoreMillis = sincePulse.isWithin(Math.max(TAKEOVER_MILLIS, lookMillis))
+                ? Math.min(2 * lookMillis, Patience.MAX_FACTOR * TAKEOVER_MILLIS)
+                : 0;
+        long overdueMillis = unchanged.elapsed() - TAKEOVER_MILLIS * patience() - staggerMillis - slowStoreMillis;
         // In a starved cluster, a coordinator without a pulse is more likely paused than dead.
         boolean mayBeAlive = sincePulse.isWithin(REWRITE_MILLIS) || patience() > 1;
         long allowedMillis = mayBeAlive ? REWRITE_MILLIS * patience() : WATCH_MILLIS;

@@ -2,8 +2,10 @@ package dev.windlass.engine.health;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -26,9 +28,13 @@ public final class Outliers {
 
     private final Map<Integer, Double> worstMillis = new HashMap<>();
 
-    /** Leaves a node's past out of what is typical, because it has been found slow. */
+    /** These need only half the margin to stay so. A narrow link's queue swings, and each dip would undo the evidence against it. */
+    private final Set<Integer> lastOutliers = new HashSet<>();
+
+    /** Leaves a node's past out of what is typical, because it has been found slow. To return, it has the whole margin. */
     public void forget(int node) {
         worstMillis.remove(node);
+        lastOutliers.remove(node);
     }
 
     /** Tells whether a delay is that of a slow node, where a healthy one has the usual delay. */
@@ -58,10 +64,13 @@ public final class Outliers {
         Map<Integer, Bottleneck> outliers = new TreeMap<>();
         timings.forEach((node, own) -> {
             int millis = seenMillis.getOrDefault(node, 0);
-            if (isFarSlower(millis + own.processorMillis(), usualMillis)) {
+            int lingering = lastOutliers.contains(node) ? MARGIN_MILLIS / 2 : 0;
+            if (isFarSlower(millis + own.processorMillis() + lingering, usualMillis)) {
                 outliers.put(node, own.explain(millis));
             }
         });
+        lastOutliers.clear();
+        lastOutliers.addAll(outliers.keySet());
         return outliers;
     }
 

@@ -13,6 +13,9 @@ public record Probe(byte[] padding) implements Request<Probe.Answer> {
     /** Nothing that is timed counts for more, so that one long wait does not outweigh many short ones. */
     public static final int LIMIT_MILLIS = 1_000;
 
+    /** More than fits in an Ethernet packet, so that a line which passes only small packets, as after a wrong MTU, fails the probe. */
+    public static final int SMALL_BYTES = 1_600;
+
     /** The same bytes. */
     public record Answer(byte[] padding) {}
 
@@ -40,6 +43,6 @@ public record Probe(byte[] padding) implements Request<Probe.Answer> {
 
     @Override
     public Network.Lane lane() {
-        return padding.length == 0 ? Network.Lane.CONTROL : Network.Lane.BULK;
+        return padding.length <= SMALL_BYTES ? Network.Lane.CONTROL : Network.Lane.BULK;
     }
 }

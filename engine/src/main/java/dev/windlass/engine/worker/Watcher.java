@@ -127,7 +127,7 @@ final class Watcher {
     private void probe(int peer, Samples samples) {
         CompletableFuture<Void> ended = new CompletableFuture<>();
         samples.add(stopwatch(fibers.now(), ended));
-        Probe.time(node, peer, 0);
+        Probe.time(node, peer, Probe.SMALL_BYTES);
         ended.complete(null);
     }
 

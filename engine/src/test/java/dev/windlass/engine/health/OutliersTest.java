@@ -28,6 +28,16 @@ class OutliersTest {
     }
 
     @Test
+    void aDipDoesNotClearANodeUntilItHasBeenFoundSlow() {
+        assertThat(review((_, node) -> node == 3 ? 50 : 2)).isEmpty();
+        assertThat(review((_, node) -> node == 3 ? 100 : 2)).containsOnlyKeys(3);
+        assertThat(review((_, node) -> node == 3 ? 50 : 2)).containsOnlyKeys(3);
+
+        outliers.forget(3);
+        assertThat(review((_, node) -> node == 3 ? 50 : 2)).isEmpty();
+    }
+
+    @Test
     void oneBadLinkMakesNeitherEndSlow() {
         assertThat(review((watcher, node) -> watcher + node == 1 ? 1_000 : 2)).isEmpty();
     }

@@ -75,7 +75,9 @@ final class Wires {
 
     void carry(int from, int to, Lane lane, byte[] frame, Weather weather) {
         world.trace(Arrays.hashCode(frame));
-        if (world.chance(weather.frameLoss()) || (lane == Lane.BULK && topology.isBulkCut(from, to))) {
+        if (world.chance(weather.frameLoss())
+                || topology.losesFrame(from, frame.length)
+                || (lane == Lane.BULK && topology.isBulkCut(from, to))) {
             return;
         }
         long micros = world.random().nextInt(MIN_LATENCY_MICROS, MAX_LATENCY_MICROS);

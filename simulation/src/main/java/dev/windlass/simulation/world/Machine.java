@@ -71,7 +71,7 @@ public final class Machine {
         return other.node == node ? 0 : sendDelayMicros + Math.max(uplink.take(bytes), other.downlink.take(bytes));
     }
 
-    void setSendDelayMicros(long micros) {
+    public void setSendDelayMicros(long micros) {
         sendDelayMicros = micros;
     }
 

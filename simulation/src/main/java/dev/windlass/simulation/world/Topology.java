@@ -11,11 +11,13 @@ import java.util.stream.IntStream;
 /** The machines, and which of the one-way links between them are cut. Cuts may overlap: each is mended once. */
 public final class Topology {
     private static final long NEVER = Long.MAX_VALUE;
+    private static final int PACKET_BYTES = 1_460;
 
     private final World world;
     private final List<Machine> machines;
     private final int[][] cuts;
     private final Set<List<Integer>> bulkCuts = new HashSet<>();
+    private final Set<Integer> losingLargeFrames = new HashSet<>();
     private final long[] inMinoritySinceMillis;
 
     public Topology(World world, int nodes) {
@@ -62,6 +64,15 @@ public final class Topology {
     /** Loses for good what one node sends to another in the bulk lane, which has a connection of its own. */
     public void cutBulk(int from, int to) {
         bulkCuts.add(List.of(from, to));
+    }
+
+    /** Loses for good all frames from a node that do not fit in one packet. */
+    public void loseLargeFrames(int from) {
+        losingLargeFrames.add(from);
+    }
+
+    public boolean losesFrame(int from, int bytes) {
+        return bytes > PACKET_BYTES && losingLargeFrames.contains(from);
     }
 
     public boolean isBulkCut(int from, int to) {

@@ -3,8 +3,10 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.health.Bottleneck;
+import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Topology;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,8 +65,11 @@ class BrokenLinksTest {
         Scenario s = new Scenario(seed);
         s.run(() -> {
             int coordinator = s.clients.status().coordinator();
-            cutOffBriefly(s, coordinator, 1);
-            assertThat(s.clients.status().coordinator()).isEqualTo(coordinator);
+            for (int cut = 0; cut < 3; cut++) {
+                cutOffBriefly(s, coordinator, 1);
+                s.world.sleep(10_000);
+                assertThat(s.clients.status().coordinator()).isEqualTo(coordinator);
+            }
 
             cutOffBriefly(s, coordinator, 3);
             s.submit(0, 20);
@@ -92,6 +97,26 @@ class BrokenLinksTest {
 
             assertThat(s.clients.status().nodes().get(worker).partitions()).isZero();
             assertThat(s.clients.status().nodes().get(worker).slow()).isEqualTo(Bottleneck.NETWORK);
+        });
+    }
+
+    /** Pings, reports and the small frames that test a line all get through. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeWhoseLargePacketsAreLostLosesItsWork(boolean isCoordinator) {
+        Scenario s = new Scenario(1);
+        s.workload = new Sums(4_000, 3, 2, false);
+        s.run(() -> {
+            int victim = (s.clients.status().coordinator() + (isCoordinator ? 0 : 1)) % s.nodes;
+            s.submit(0, 5_000);
+            s.clients.leaveOut(Set.of(victim));
+            s.cluster.site().topology().loseLargeFrames(victim);
+
+            s.clients.verify(1);
+            s.world.sleep(60_000);
+
+            assertThat(s.clients.status().nodes().get(victim).partitions()).isZero();
+            assertThat(s.clients.status().nodes().get(victim).slow()).isEqualTo(Bottleneck.NETWORK);
         });
     }
 

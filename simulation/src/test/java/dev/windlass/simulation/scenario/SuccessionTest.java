@@ -36,6 +36,27 @@ class SuccessionTest {
         });
     }
 
+    /** The coordinator's writes take longer than a lease, and the leader's own reads too little to pass for an outage. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aSlowStoreCostsTheCoordinatorNoOffice(int seed) {
+        Scenario s = new Scenario(seed);
+        s.run(() -> {
+            int leader = s.cluster.site().metadataLeader();
+            int coordinator = s.clients.status().coordinator();
+            if (leader != coordinator) {
+                s.cluster.process(leader).machine().setSendDelayMicros(700_000);
+                for (long delayMillis : List.of(200, 1_600, 0)) {
+                    s.cluster.process(coordinator).machine().setSendDelayMicros(1_000 * delayMillis);
+                    s.world.sleep(3_000);
+                }
+            }
+
+            assertThat(s.world.runLog().linesWith("is the coordinator for term"))
+                    .hasSize(1);
+        });
+    }
+
     @Test
     void aLoopThatIsRunningGoesOnAndRepeatsNoSuperstep() {
         Scenario s = new Scenario(1);
