@@ -36,7 +36,6 @@ public final class Rounds {
     private static final String USAGE = "Usage: simulate --tests PATTERN FIRST LAST, or simulate --tests PATTERN ROUND";
     private static final long SEEDS_PER_ROUND = 1_000_000;
     private static final ScopedValue<Trial> CURRENT = ScopedValue.newInstance();
-    private static final ScopedValue<Long> CHOSEN_ROUND = ScopedValue.newInstance();
 
     private final Map<String, Tally> tallies = new ConcurrentSkipListMap<>();
     private final ReadWriteLock jvm = new ReentrantReadWriteLock();
@@ -50,15 +49,7 @@ public final class Rounds {
 
     /** Returns the world for a test's seed in the current round. */
     public static World newWorld(long seed) {
-        if (CHOSEN_ROUND.isBound()) {
-            return new World(CHOSEN_ROUND.get() * SEEDS_PER_ROUND + seed);
-        }
         return CURRENT.isBound() ? CURRENT.get().newWorld(seed) : new World(seed);
-    }
-
-    /** Runs a test on the seeds of that round, whichever round is under way. */
-    public static void runIn(long round, Runnable test) {
-        ScopedValue.where(CHOSEN_ROUND, round).run(test);
     }
 
     public static void main(String[] args) {

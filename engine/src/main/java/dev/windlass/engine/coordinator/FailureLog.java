@@ -81,6 +81,13 @@ final class FailureLog {
         if (!next.equals(known)) {
             failures.set(failures.indexOf(known), next);
             changed.raise();
+            // Windows may go on waiting for the clients of a node that is back.
+            if (known.isOver() && !next.costInWords().equals(known.costInWords())) {
+                LOG.info(
+                        "A failure that is over has held up a further window: {} {}",
+                        next.detail(),
+                        next.costInWords());
+            }
         }
     }
 

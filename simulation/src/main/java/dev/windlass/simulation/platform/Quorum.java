@@ -9,7 +9,7 @@ final class Quorum {
     private static final int MIN_ELECTION_MILLIS = 200;
     private static final int MAX_ELECTION_MILLIS = 3_000;
 
-    // A leader whose commits are slow for a while gives way by itself, but not often.
+    // A leader whose commits are slow for a while gives way by itself, but not often, and not in its first minute.
     private static final int SLOW_COMMIT_MICROS = 400_000;
     private static final int SLOW_FOR_MILLIS = 2_500;
     private static final int REST_MILLIS = 60_000;
@@ -30,6 +30,11 @@ final class Quorum {
 
     int leader() {
         return leader;
+    }
+
+    /** Returns when the last election ended, or will end. */
+    long electedAtMillis() {
+        return electedAtMillis;
     }
 
     /** Tells whether a node can reach a voter that follows a working leader. */
@@ -57,7 +62,8 @@ final class Quorum {
         long commitMicros = Math.min(roundTrip(leading, follower), roundTrip(leading, other));
         if (commitMicros < SLOW_COMMIT_MICROS) {
             quickCommitAtMillis = world.millis();
-        } else if (world.millis() - quickCommitAtMillis > SLOW_FOR_MILLIS) {
+        } else if (world.millis() - quickCommitAtMillis > SLOW_FOR_MILLIS
+                && world.millis() - electedAtMillis > REST_MILLIS) {
             stepDown(leader);
         }
         return caller.sendTo(leading, 0) + commitMicros + leading.sendTo(caller, 0);

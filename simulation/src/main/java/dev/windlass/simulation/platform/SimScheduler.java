@@ -72,9 +72,7 @@ final class SimScheduler implements Scheduler {
         CompletableFuture<Void> done = new CompletableFuture<>();
         if (meter.admits(Operation.COMPUTE, process)) {
             Machine machine = process.machine();
-            // A heavy job multiplies its own work, and not the rare wait for a core.
-            long heavyMicros = (machine.jobSlowdown() - 1L) * MAX_COMPUTE_MICROS / 2;
-            process.after(computeMicros() + heavyMicros + machine.computeDelayMicros(), () -> {
+            process.after(computeMicros() * machine.jobSlowdown() + machine.computeDelayMicros(), () -> {
                 try {
                     work.run();
                     process.after(computeMicros(), () -> done.complete(null));

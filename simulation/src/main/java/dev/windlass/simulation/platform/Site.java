@@ -84,6 +84,11 @@ public final class Site {
         return metadata;
     }
 
+    /** Returns the simulated time at which the metadata store last got a leader. */
+    public long metadataElectedAtMillis() {
+        return quorum.electedAtMillis();
+    }
+
     public int metadataLeader() {
         return quorum.leader();
     }

@@ -1,6 +1,7 @@
 package dev.windlass.simulation.world;
 
 import dev.windlass.api.Keys;
+import java.time.Duration;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -17,6 +18,9 @@ public final class World {
 
     /** A run that needs this many events to get through one simulated second is spinning. */
     private static final long MAX_EVENTS_PER_SECOND = 5_000_000;
+
+    /** A script that waits without a limit of its own would otherwise never end, since the nodes' timers keep the world going. */
+    private static final Duration LONGEST_RUN = Duration.ofHours(3);
 
     private record Event(
             long atMicros, long order, @Nullable NodeProcess owner, Runnable action) implements Comparable<Event> {
@@ -68,6 +72,10 @@ public final class World {
                 throw new IllegalStateException("Every thread is waiting, and nothing is left to wake one");
             }
             nowMicros = event.atMicros;
+            if (millis() > LONGEST_RUN.toMillis()) {
+                throw new IllegalStateException(
+                        "The script has not ended in " + LONGEST_RUN.toHours() + " simulated hours");
+            }
             running = event.owner;
             trace(nowMicros + event.order);
             if (running == null) {

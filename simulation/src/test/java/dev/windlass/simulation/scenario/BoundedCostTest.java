@@ -114,9 +114,7 @@ class BoundedCostTest {
             s.submit(window, 10);
             s.clients.publish(window);
             if (window % WINDOWS_BETWEEN_MEASURED_RESTARTS == 0) {
-                long before = s.cluster.site().ledgers().bytesRead();
-                restartAll(window);
-                bytes.accept(s.cluster.site().ledgers().bytesRead() - before);
+                bytes.accept(bytesReadByARestart(window));
             }
         }
         return bytes.getAverage();
@@ -135,10 +133,16 @@ class BoundedCostTest {
             peaks.merge("metadata keys", (long) site.metadata().keys(), Math::max);
             peaks.merge("scratch bytes", s.cluster.scratchBytes(), Math::max);
             if (window % WINDOWS_BETWEEN_RESTARTS == 0) {
-                restartAll(window);
+                peaks.merge("bytes read by a restart", bytesReadByARestart(window), Math::max);
             }
         }
         return peaks;
+    }
+
+    private long bytesReadByARestart(long window) {
+        long before = s.cluster.site().ledgers().bytesRead();
+        restartAll(window);
+        return s.cluster.site().ledgers().bytesRead() - before;
     }
 
     private void restartAll(long window) {

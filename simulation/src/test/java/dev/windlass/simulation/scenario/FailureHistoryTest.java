@@ -25,9 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FailureHistoryTest {
     private static final int OUT_MILLIS = 12_000;
 
-    /** The longest that the simulated metadata store takes to replace its leader. No plan can be stored meanwhile. */
-    private static final long ELECTION_MILLIS = 3_000;
-
     private Scenario s = scenario(1);
 
     @ParameterizedTest
@@ -45,13 +42,15 @@ class FailureHistoryTest {
             s.world.sleep(5_000);
             int victim = ofCoordinator ? coordinator() : worker();
             s.clients.leaveOut(Set.of(victim));
-            long failoverMillis = 1_000 + (victim == s.cluster.site().metadataLeader() ? ELECTION_MILLIS : 0);
+            long struckAtMillis = s.world.millis();
             long beganAt = now();
 
             Runnable cure = inflict(cause, victim);
             s.world.sleep(OUT_MILLIS);
             assertThat(failures()).singleElement().matches(failure -> !failure.isOver());
             String detail = failures().getFirst().detail();
+            // No plan can be stored while the metadata has no leader, and the simulation draws for how long that is.
+            long failoverMillis = 1_000 + Math.max(0, s.cluster.site().metadataElectedAtMillis() - struckAtMillis);
             cure.run();
             settle();
 
@@ -64,7 +63,8 @@ class FailureHistoryTest {
                     .isBetween(1L, cause == Cause.CRASH ? failoverMillis : OUT_MILLIS);
             assertThat(failure.cost().worstLagMillis()).isEqualTo(worstLagDuring(failure));
             assertThat(logLines("WARN")).singleElement().asString().contains(detail);
-            assertThat(logLines("is up again")).singleElement().asString().contains(failure.costInWords());
+            assertThat(logLines("is up again")).hasSize(1);
+            assertThat(logLines("The worst publish lag was")).last().asString().contains(failure.costInWords());
         });
     }
 
