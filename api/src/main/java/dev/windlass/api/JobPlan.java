@@ -29,7 +29,9 @@ public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> dec
     public static JobPlan of(Job job, Map<String, String> parameters) {
         Dataflow flow = new Dataflow(parameters);
         job.define(flow);
-        return flow.plan();
+        JobPlan plan = flow.plan();
+        plan.declared(Aggregate.class).forEach(Aggregate::requireSteadyIdentity);
+        return plan;
     }
 
     /** Returns the number of fields in a row of the source. */

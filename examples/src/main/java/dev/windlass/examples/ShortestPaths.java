@@ -42,7 +42,9 @@ public final class ShortestPaths implements Job {
                 })
                 .step(vertex -> {
                     double offer = vertex.received(offers).getFirst();
-                    if (offer < vertex.getOrDefault(distance, Double.POSITIVE_INFINITY)) {
+                    Double known = vertex.get(distance);
+                    // A sum that has overflowed is infinite, but its vertex has been reached.
+                    if (known == null || offer < known) {
                         vertex.set(distance, offer);
                         vertex.input().forEach(arc -> vertex.send(offers, arc.dst(), offer + arc.weight()));
                     }

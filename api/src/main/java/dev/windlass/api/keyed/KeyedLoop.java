@@ -109,12 +109,12 @@ public final class KeyedLoop<K, V> {
         return addState(new State<>(blueprint, store.values(), store, () -> store.startsEmptyForItsOneUser(flow)));
     }
 
-    /** Adds a total, given its value if no key contributes and an associative and commutative operator. */
+    /** Adds a total, given its value if no key contributes, and an associative and commutative operator that folds two of that value into the same. */
     public Total.OfLong longTotal(long identity, LongBinaryOperator fold) {
         return addTotal(new Total.OfLong(blueprint, new Aggregate(flow.nextName("total"), identity, fold)));
     }
 
-    /** Adds a total, given its value if no key contributes and an associative and commutative operator. */
+    /** Adds a total, given its value if no key contributes, and an associative and commutative operator that folds two of that value into the same. */
     public Total.OfDouble doubleTotal(double identity, DoubleBinaryOperator fold) {
         LongBinaryOperator onBits =
                 (left, right) -> doubleToLongBits(fold.applyAsDouble(longBitsToDouble(left), longBitsToDouble(right)));
