@@ -2,6 +2,7 @@ package dev.windlass.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
@@ -116,9 +117,33 @@ class FullHeapIT {
         }
     }
 
+    /** One window's changes fit in the heap of 218 MiB, but those of two do not. */
+    @Test
+    void windowsThatWerePublishedCanBeReplayed() throws IOException {
+        RunningCluster cluster = createWide("tables=11", "1g");
+        try (cluster) {
+            for (int window = 0; window < 2; window++) {
+                TutorialIT.send(cluster, "for-" + window, Caller.CSV, "time,mebibytes\n" + window * 60_000 + ",10");
+                cluster.publish(window);
+            }
+        }
+        DurableFiles.deleteTree(directory.resolve("data/node-0/copies"));
+
+        try (RunningCluster resumed = cluster.resumeWith(USUAL_HEAP, "--memory", "1g")) {
+            TutorialIT.send(resumed, "next", Caller.CSV, "time,mebibytes\n120000,0");
+
+            assertThat(resumed.publish(2).get("window").asLong()).isEqualTo(2);
+        }
+    }
+
     private RunningCluster createWide(String parameter) throws IOException {
+        return createWide(parameter, "500m");
+    }
+
+    private RunningCluster createWide(String parameter, String memory) throws IOException {
         String jar = FaultyJob.writeJar(directory, WideJob.class).toString();
-        return create("--partitions", "1", "--job", WideJob.class.getName(), "--jar", jar, "--param", parameter);
+        return createOf(
+                memory, "--partitions", "1", "--job", WideJob.class.getName(), "--jar", jar, "--param", parameter);
     }
 
     private static void sendRandomLinks(RunningCluster cluster, int batches) {
@@ -133,7 +158,11 @@ class FullHeapIT {
     }
 
     private RunningCluster create(String... options) throws IOException {
-        String[] all = Stream.concat(Stream.of("--clock", "manual", "--memory", "500m"), Stream.of(options))
+        return createOf("500m", options);
+    }
+
+    private RunningCluster createOf(String memory, String... options) throws IOException {
+        String[] all = Stream.concat(Stream.of("--clock", "manual", "--memory", memory), Stream.of(options))
                 .toArray(String[]::new);
         return RunningCluster.createWith(USUAL_HEAP, directory, 1, all);
     }
