@@ -18,5 +18,6 @@ connection that was used last but one is the other.
 
 ## A restore
 
-It sent up to 32 pages of 2 MiB at once, so on a line of under 130 KB a second each fell below the least rate of an upload. It now shares `Pace` with `ingest`, and
-`PaceTest.slowCallsGoOneAtATime` covers the waiting. A cluster that takes over 2 s for a page gets them one at a time.
+It sent up to 32 pages of 2 MiB at once, so on a line of under 130 KB a second each fell below the least rate of an upload. It now shares `Pace` with `ingest`.
+My first form counted pages, and on a line of 50 KB a second it still never ended: each partition's first page was empty and quick, so all 32 were allowed before any large one had been timed. It now counts bytes.
+`PaceTest.slowCallsGoOneAtATime…` covers that. A cluster that takes over 2 s for a page gets them one at a time.

@@ -99,14 +99,14 @@ public final class BackupCommands {
             // A list mostly waits for syncs, which several can share.
             partitions(8 * nodes, "Restored")
                     .forEachWatchlist(description, list -> cluster.loadWatchlist(backup.id(), files.watchlist(list)));
-            Partitions partitions = partitions(2 * nodes, "Restored");
-            Pace pace = new Pace(partitions.atOnce());
-            partitions.forEach(
-                    description,
-                    partition -> files.pages(partition)
-                            .send(
-                                    cluster.wanted(backup.id(), partition),
-                                    page -> pace.call(() -> cluster.load(backup.id(), page))));
+            Pace pace = new Pace(Integer.MAX_VALUE);
+            partitions(2 * nodes, "Restored")
+                    .forEach(
+                            description,
+                            partition -> files.pages(partition)
+                                    .send(
+                                            cluster.wanted(backup.id(), partition),
+                                            page -> pace.call(page.length, () -> cluster.load(backup.id(), page))));
             cluster.finishRestore(backup.id(), json);
             System.out.println("Restored window " + description.window());
             err().println("The cluster takes input from " + endOf(description)

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,11 +16,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PaceTest {
     @Test
-    void slowCallsGoOneAtATime() throws InterruptedException {
-        Pace pace = new Pace(32);
+    void slowCallsGoOneAtATimeThoughSmallOnesWereQuick() throws InterruptedException {
+        Pace pace = new Pace(Integer.MAX_VALUE);
+        IntStream.range(0, 64).forEach(_ -> pace.call(50, () -> true));
         AtomicInteger underWay = new AtomicInteger();
         List<Integer> seen = new CopyOnWriteArrayList<>();
-        Runnable slowCall = () -> pace.call(() -> {
+        Runnable slowCall = () -> pace.call(2 << 20, () -> {
             seen.add(underWay.incrementAndGet());
             var _ = new CompletableFuture<>()
                     .completeOnTimeout(true, 2_100, TimeUnit.MILLISECONDS)
