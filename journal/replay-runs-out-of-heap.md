@@ -11,3 +11,6 @@
 **Test.** `FullHeapIT.windowsThatWerePublishedCanBeReplayed`.
 
 **Cost.** Large records are unpacked twice, and applied one after another.
+
+**The same mistake in a saved loop.** It was read back under no guard, though its reader may have less memory than its writer, or a lost node's partitions besides. It now passes the loop's gate, so the window fails and
+starts afresh (`FullHeapIT.aCutThatALargerNodeSaved…`). One stored record that is larger than the heap can still end a node whose memory was lowered.

@@ -272,9 +272,9 @@ public final class Rows implements RowView {
         }
         int signedSize = in.getInt();
         int width = Math.abs(signedWidth);
-        long[] fields = new long[Math.abs(signedSize) * width];
+        long[] fields = HeapGate.newLongs(Math.abs(signedSize) * width);
         int[] ends = new int[in.getInt()];
-        byte[] bytes = new byte[in.getInt()];
+        byte[] bytes = HeapGate.newBytes(in.getInt());
         if (signedWidth < 0) {
             OldColumns.read(in, fields, width, signedSize < 0);
         } else {

@@ -56,7 +56,7 @@ public final class LoopMemory implements AutoCloseable {
     }
 
     /** Runs a window's code, with a {@link HeapGate} for its arrays. A refusal fails the window even if the job catches it. */
-    void run(long window, Runnable turns) {
+    public void run(long window, Runnable turns) {
         if (account.guard().isEmpty()) {
             turns.run();
             return;

@@ -162,7 +162,7 @@ final class BatchRun {
                 .map(partition -> partition.preparer().emptyLoop(window))
                 .toList();
         start(0, place -> share(place, restored.get(place), List.of()));
-        Objects.requireNonNull(cutter).resume();
+        Objects.requireNonNull(cutter).resume(memory);
         node.fibers()
                 .forEach(places(), place -> passes[place] = preparer(place).takeRestored(window, restored.get(place)));
     }

@@ -75,13 +75,13 @@ final class Cutter {
                 && batch.pass() == plan.base().passesOver(cut.window());
     }
 
-    /** Restores the loop from the plan's cut, apart from the input that is in the log. */
-    void resume() {
+    /** Restores the loop from the plan's cut, apart from the input that is in the log. This node may have more partitions than it saved. */
+    void resume(LoopMemory memory) {
         Attachment.Cut cut = Objects.requireNonNull(plan.resume());
         node.fibers()
                 .forEach(
                         logs.entrySet(),
-                        entry -> entry.getValue().readCut(cut, part -> loop.restore(entry.getKey(), part)));
+                        entry -> entry.getValue().readCut(cut, memory, part -> loop.restore(entry.getKey(), part)));
         lineage.add(cut);
         lastCutBarriers = cut.barriers();
         dueAt = firstDueAt();

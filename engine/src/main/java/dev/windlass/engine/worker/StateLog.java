@@ -6,6 +6,7 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.loop.CutPart;
+import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
@@ -237,12 +238,16 @@ final class StateLog {
     }
 
     /** Hands over a cut's parts, on compute threads. */
-    void readCut(Attachment.Cut cut, Consumer<CutPart> handler) {
+    void readCut(Attachment.Cut cut, LoopMemory memory, Consumer<CutPart> handler) {
         journal.readAttachment(
                 cut,
                 records -> node.fibers()
                         .compute(
-                                1, () -> records.forEach(part -> handler.accept(CutPart.FORMAT.decode(part.bytes())))));
+                                1,
+                                () -> memory.run(
+                                        cut.window(),
+                                        () -> records.forEach(
+                                                part -> handler.accept(CutPart.FORMAT.decode(part.bytes()))))));
     }
 
     /**

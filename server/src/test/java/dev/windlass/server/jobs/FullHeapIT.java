@@ -9,13 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,6 +118,35 @@ class FullHeapIT {
             assertThat(Files.readString(cluster.directory().resolve("data/logs/node-0.log")))
                     .contains("no room to save window 0");
         }
+    }
+
+    @Test
+    void aCutThatALargerNodeSavedFailsItsWindow() throws IOException, InterruptedException {
+        String jar = FaultyJob.writeJar(directory, WideJob.class).toString();
+        RunningCluster large = createOf(
+                "3g", "--partitions", "32", "--job", WideJob.class.getName(), "--jar", jar, "--param", "seconds=600");
+        try (large) {
+            for (int order = 0; order < 80; order++) {
+                TutorialIT.send(large, "order-" + order, Caller.CSV, "time,mebibytes\n0,2");
+            }
+            large.ask(0, node -> node.watermark(60_000)).text();
+            // A cut is due after 5 s, and is recorded one superstep later.
+            awaitSupersteps(large);
+            Thread.sleep(5_000);
+            awaitSupersteps(large);
+        }
+        try (RunningCluster small = large.resumeWith(USUAL_HEAP, "--memory", "500m")) {
+            assertFailsForHeap(small, 0);
+        }
+    }
+
+    private static void awaitSupersteps(RunningCluster cluster) {
+        Set<String> seen = new HashSet<>();
+        RunningCluster.await("several supersteps", () -> {
+            String status = cluster.get(0, "/v1/status").text();
+            Pattern.compile("superstep \\d+").matcher(status).results().forEach(found -> seen.add(found.group()));
+            return seen.size() >= 5;
+        });
     }
 
     /** One window's changes fit in the heap of 218 MiB, but those of two do not. */
