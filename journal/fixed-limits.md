@@ -65,3 +65,5 @@ I listed every constant that is a limit or a time in these modules, and read the
 - A window that never converges holds back the earlier ones of its batch only until the limit on supersteps or a cancel. The next attempt starts with batches of one.
 - A full cluster that publishes nothing while a client holds its window is pushing back. Publishing would make that client's links late.
 - `components --job propagation` needs memory for the distinct links, against the sentence that the command's memory grows only with accounts. Labels travel along links, so dropping them would make it the other algorithm. The docs now say so.
+- A window whose times are in no order, or all equal, was suspected of falling behind. Three nodes of 2 GB, each held to two cores of a machine with three times more work than cores, took random windows of 3 million links:
+  in order in 19 s (the first, with a cold compiler), in no order in 14 s and 5 s, and all equal in 11 s and 6 s, from the first batch to the published window. That is well within a minute, so it is a matter of speed only.
