@@ -32,18 +32,38 @@ public final class KMeans implements Job {
     /** A centre has settled once it moves by less than this share of its distance from the origin. */
     private static final double TOLERANCE = 1e-9;
 
-    /** Within this, no sum and no squared distance overflows. */
-    private static final double MAX_COORDINATE = 1e150;
+    /** Scales large coordinates without rounding, so that no sum and no squared distance overflows. */
+    private static final double SHRINK = 0x1p-520;
 
     public record Point(double x, double y) {
         public Point {
-            if (!(Math.abs(x) <= MAX_COORDINATE && Math.abs(y) <= MAX_COORDINATE)) {
-                throw new IllegalArgumentException("x and y must be finite, and within 1e150 of 0");
+            if (!Double.isFinite(x) || !Double.isFinite(y)) {
+                throw new IllegalArgumentException("x and y must be finite");
             }
         }
 
         double squaredDistanceTo(Point other) {
             return (x - other.x) * (x - other.x) + (y - other.y) * (y - other.y);
+        }
+
+        Point times(double factor) {
+            return new Point(x * factor, y * factor);
+        }
+
+        private Centre nearestOf(List<Centre> centres) {
+            Centre nearest =
+                    Collections.min(centres, Comparator.comparingDouble(centre -> squaredDistanceTo(centre.place())));
+            if (Double.isFinite(squaredDistanceTo(nearest.place()))) {
+                return nearest;
+            }
+            return Collections.min(
+                    centres,
+                    Comparator.comparingDouble(centre ->
+                            times(SHRINK).squaredDistanceTo(centre.place().times(SHRINK))));
+        }
+
+        boolean isCloseTo(Point other) {
+            return Math.hypot(x - other.x, y - other.y) <= Math.hypot(TOLERANCE * x, TOLERANCE * y);
         }
 
         long hash(long salt) {
@@ -56,16 +76,30 @@ public final class KMeans implements Job {
     /** A point that a new centre may start from. The lowest ticket wins. */
     private record Seed(long ticket, Point place) {}
 
+    /** A negative count marks a sum that would overflow, and so has been multiplied by {@link #SHRINK}. */
     private record Sum(double x, double y, long count) {
         Sum plus(Sum other) {
-            return new Sum(x + other.x, y + other.y, count + other.count);
+            Sum plain = new Sum(x + other.x, y + other.y, count + other.count);
+            if (count > 0 && other.count > 0 && Double.isFinite(plain.x) && Double.isFinite(plain.y)) {
+                return plain;
+            }
+            Sum left = shrunk();
+            Sum right = other.shrunk();
+            return new Sum(left.x + right.x, left.y + right.y, left.count + right.count);
         }
 
-        /** Rounding may take a mean past all of its points. */
         Point mean() {
-            return new Point(
-                    Math.clamp(x / count, -MAX_COORDINATE, MAX_COORDINATE),
-                    Math.clamp(y / count, -MAX_COORDINATE, MAX_COORDINATE));
+            if (count > 0) {
+                return new Point(x / count, y / count);
+            }
+            // Rounding may take a mean past all of its points.
+            Point mean = new Point(x / -count, y / -count);
+            double most = Double.MAX_VALUE * SHRINK;
+            return new Point(Math.clamp(mean.x(), -most, most), Math.clamp(mean.y(), -most, most)).times(1 / SHRINK);
+        }
+
+        private Sum shrunk() {
+            return count < 0 ? this : new Sum(x * SHRINK, y * SHRINK, -count);
         }
     }
 
@@ -126,9 +160,7 @@ public final class KMeans implements Job {
             for (Sum sum : centre.received(sums)) {
                 now = sum.mean();
             }
-            if (old != null
-                    && centre.round() > 1
-                    && Math.sqrt(now.squaredDistanceTo(old)) <= TOLERANCE * Math.hypot(now.x(), now.y())) {
+            if (old != null && centre.round() > 1 && now.isCloseTo(old)) {
                 centre.add(settled, 1);
             }
             centre.set(place, now);
@@ -143,9 +175,7 @@ public final class KMeans implements Job {
                     .sorted(Comparator.comparingInt(Centre::id))
                     .toList();
             for (Point point : shard.input()) {
-                Centre nearest = Collections.min(
-                        all, Comparator.comparingDouble(centre -> point.squaredDistanceTo(centre.place())));
-                shard.send(sums, nearest.id(), new Sum(point.x(), point.y(), 1));
+                shard.send(sums, point.nearestOf(all).id(), new Sum(point.x(), point.y(), 1));
             }
         }
     }

@@ -10,20 +10,43 @@ import dev.windlass.testkit.TestRun;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KMeansTest {
-    @Test
-    void aPointWhoseSumsCouldOverflowIsInvalidAndTheLargestOthersAreAveraged() {
-        assertThatIllegalArgumentException().isThrownBy(() -> new Point(1e308, 0));
-
+    /** Release 0.3.0 has accepted and stored any finite point. */
+    @ParameterizedTest
+    @ValueSource(doubles = {1e150, 1e200, 1e308, Double.MAX_VALUE})
+    void pointsWhoseSumsOverflowAreAveraged(double far) {
         try (TestRun run = TestKit.of(new KMeans()).withParameter("k", 1).start()) {
-            run.publish(Collections.nCopies(1_000, new Point(1e150, -1e150)));
+            run.publish(Collections.nCopies(1_000, new Point(far, -far)));
+            assertThat(run.read(KMeans.CENTRES).get(0).x()).isCloseTo(far, withinPercentage(1e-9));
 
-            assertThat(run.read(KMeans.CENTRES).get(0).x()).isCloseTo(1e150, withinPercentage(1e-9));
+            run.publish(IntStream.range(0, 1_000)
+                    .mapToObj(y -> new Point(y % 4 == 0 ? 0 : far, y))
+                    .toList());
+            assertThat(run.read(KMeans.CENTRES).get(0).x()).isCloseTo(0.75 * far, withinPercentage(1e-9));
+            assertThat(run.read(KMeans.CENTRES).get(0).y()).isEqualTo(499.5);
         }
+    }
+
+    @Test
+    void aPointWhoseSquaredDistancesOverflowGoesToTheNearestCentre() {
+        try (TestRun run = TestKit.of(new KMeans()).withParameter("k", 2).start()) {
+            run.publish(List.of(new Point(-1e308, 0), new Point(1e308, 0)));
+            run.publish(List.of(new Point(-9e307, 0), new Point(9e307, 0)));
+
+            assertThat(run.read(KMeans.CENTRES).values())
+                    .containsExactlyInAnyOrder(new Point(-9e307, 0), new Point(9e307, 0));
+        }
+    }
+
+    @Test
+    void aPointThatIsNotFiniteIsInvalid() {
+        assertThatIllegalArgumentException().isThrownBy(() -> new Point(Double.POSITIVE_INFINITY, 0));
+        assertThatIllegalArgumentException().isThrownBy(() -> new Point(0, Double.NaN));
     }
 
     @ParameterizedTest
