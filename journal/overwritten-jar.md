@@ -12,4 +12,6 @@ would stay behind after each kill.
 
 **Test.** `OverwrittenJarTest`. Both cases failed before.
 
-**Cost.** Room for the jars in the temporary directory. A job's classes no longer have the jar as their code source, or its manifest's versions in their `Package`. A directory in a `Class-Path` is still read as it is.
+**Cost.** Room for the jars in the temporary directory. A directory in a `Class-Path` is still read as it is.
+
+The first form of the loader [broke other jobs](jar-copies-break-jobs.md).

@@ -2,28 +2,22 @@ package dev.windlass.server.jobs;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.windlass.api.Job;
 import dev.windlass.server.CommandFailure;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.net.URLConnection;
 import java.net.URLDecoder;
-import java.net.URLStreamHandler;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.zip.ZipException;
 
@@ -34,7 +28,7 @@ import java.util.zip.ZipException;
 final class JobJars {
     private static final int BUFFER_BYTES = 64 << 10;
 
-    private final List<URL> classPath = new ArrayList<>();
+    private final List<JobLoader.Source> classPath = new ArrayList<>();
     private final Set<Path> seen = new HashSet<>();
     private final HashStream64 hash = Hashing.xxh3_64().hashStream();
 
@@ -43,13 +37,17 @@ final class JobJars {
         if (jar.isEmpty()) {
             hash.putInt(0);
         } else {
-            add(Path.of(jar));
+            try {
+                add(Path.of(jar).toAbsolutePath());
+            } catch (ZipException e) {
+                throw new CommandFailure(jar + " is not a whole jar: " + e.getMessage(), e);
+            }
         }
     }
 
     /** It stays open, as do the copies. They have no names, so they go with the process. */
     ClassLoader newLoader() {
-        return new URLClassLoader(classPath.toArray(URL[]::new), Job.class.getClassLoader());
+        return new JobLoader(classPath);
     }
 
     /** Returns a hash that has taken in all of the jars' bytes. */
@@ -59,20 +57,32 @@ final class JobJars {
 
     private void add(Path jar) throws IOException {
         if (Files.isDirectory(jar)) {
-            classPath.add(jar.toUri().toURL());
+            URL location = jar.toUri().toURL();
+            classPath.add(new JobLoader.Source(
+                    location, new URLClassLoader(new URL[] {location})::findResource, new Manifest()));
         } else if (Files.isRegularFile(jar) && seen.add(jar.normalize())) {
-            JarFile copy = openCopy(jar);
-            classPath.add(URL.of(URI.create("job-jar-" + seen.size() + ":/"), new Entries(copy)));
-            Manifest manifest = copy.getManifest();
-            String named =
-                    manifest == null ? null : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
+            JarCopy copy = openCopy(jar);
+            Manifest manifest = Objects.requireNonNullElseGet(copy.getManifest(), Manifest::new);
+            classPath.add(new JobLoader.Source(jar.toUri().toURL(), copy::find, manifest));
+            String named = manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
             for (var names = new StringTokenizer(named == null ? "" : named); names.hasMoreTokens(); ) {
-                add(Path.of(jar.toUri().resolve(names.nextToken())));
+                addLibrary(jar, names.nextToken());
             }
         }
     }
 
-    private JarFile openCopy(Path jar) throws IOException {
+    /** The name is a URL, in which build tools leave characters unescaped. */
+    private void addLibrary(Path jar, String name) throws IOException {
+        try {
+            String path = name.replaceFirst("^file:", "").replace("+", "%2B");
+            add(jar.resolveSibling(URLDecoder.decode(path, StandardCharsets.UTF_8))
+                    .normalize());
+        } catch (ZipException | IllegalArgumentException _) {
+            // Like Java itself, pass over what is no jar. Build tools also list POMs and native libraries.
+        }
+    }
+
+    private JarCopy openCopy(Path jar) throws IOException {
         Path copy = Files.createTempDirectory("windlass-job-").resolve("job.jar");
         try {
             Files.copy(jar, copy);
@@ -84,39 +94,10 @@ final class JobJars {
                 }
             }
             hash.putInt((int) Files.size(copy));
-            return new JarFile(copy.toFile(), /* verify= */ true, JarFile.OPEN_READ, JarFile.runtimeVersion());
-        } catch (ZipException e) {
-            throw new CommandFailure(jar + " is not a whole jar: " + e.getMessage(), e);
+            return new JarCopy(copy, jar);
         } finally {
             Files.deleteIfExists(copy);
             Files.delete(copy.resolveSibling(""));
-        }
-    }
-
-    /** Shows an open jar to a class loader as a directory. */
-    private static final class Entries extends URLStreamHandler {
-        private final JarFile jar;
-
-        Entries(JarFile jar) {
-            this.jar = jar;
-        }
-
-        @Override
-        protected URLConnection openConnection(URL place) throws IOException {
-            String name = URLDecoder.decode(place.getPath().substring(1).replace("+", "%2B"), StandardCharsets.UTF_8);
-            JarEntry entry = jar.getJarEntry(name);
-            if (entry == null) {
-                throw new FileNotFoundException(name);
-            }
-            return new URLConnection(place) {
-                @Override
-                public void connect() {}
-
-                @Override
-                public InputStream getInputStream() throws IOException {
-                    return jar.getInputStream(entry);
-                }
-            };
         }
     }
 }

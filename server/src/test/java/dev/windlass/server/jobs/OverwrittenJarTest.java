@@ -6,11 +6,19 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.SourceFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.CodeSource;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import javax.tools.ToolProvider;
@@ -50,6 +58,44 @@ class OverwrittenJarTest {
 
         assertThat(load(jar).build()).isNotEqualTo(running.build());
         assertThat(feeOf(running)).isEqualTo(1);
+    }
+
+    @Test
+    void aJobSeesItsJarAsAnyJavaProgramDoes() throws Exception {
+        compile(1);
+        Path jar = pack("our fees+1.jar", "", "Fees", "Fees$Kind", "Fees$Payment", "Fees$Late");
+        byte[] late = Files.readAllBytes(directory.resolve("Fees$Late.class"));
+        ClassLoader loader = loaderOf(load(jar));
+        URL resource = loader.getResource("Fees$Late.class");
+
+        CodeSource source = loader.loadClass("Fees").getProtectionDomain().getCodeSource();
+        assertThat(Path.of(source.getLocation().toURI())).isEqualTo(jar);
+        try (FileSystem files = FileSystems.newFileSystem(resource.toURI(), Map.of())) {
+            assertThat(files.getPath("Fees$Late.class")).hasBinaryContent(late);
+        }
+        try (JarFile listed = ((JarURLConnection) resource.openConnection()).getJarFile()) {
+            assertThat(listed.stream().map(JarEntry::getName)).contains("Fees$Kind.class");
+        }
+        assertThat(resource.openConnection().getContentLength()).isEqualTo(late.length);
+        assertThat(loader.getResource(jar.toUri().toString())).isNull();
+
+        compile(2);
+        pack("our fees+1.jar", "", "Fees$Late");
+        assertThat(resource.openStream()).hasBinaryContent(late);
+    }
+
+    @Test
+    void whatTheManifestNamesAndIsNoJarIsPassedOver() throws Exception {
+        compile(1);
+        Files.writeString(directory.resolve("library.pom"), "<project/>");
+        Files.createDirectory(directory.resolve("my classes"));
+        Files.move(directory.resolve("Fees$Late.class"), directory.resolve("my classes/Fees$Late.class"));
+        pack("library[1].jar", "", "Fees$Payment");
+        URI kinds = pack("kinds.jar", "", "Fees$Kind").toUri();
+
+        String classPath = "library.pom lib\\a.jar 100% other:a.jar library[1].jar my%20classes/ " + kinds;
+
+        assertThat(feeOf(load(pack("fees.jar", classPath, "Fees")))).isEqualTo(1);
     }
 
     private static JobPlan load(Path jar) {
