@@ -2,11 +2,12 @@ package dev.windlass.cluster;
 
 import dev.windlass.engine.platform.Lineup;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -24,9 +25,9 @@ public final class KnownNodes {
     private final CompletableFuture<Departure> departure = new CompletableFuture<>();
 
     /** The last list that each peer has offered from its disk alone. */
-    private final Map<Integer, NodeList> unconfirmedOffers = new HashMap<>();
+    private final Map<Integer, NodeList> unconfirmedOffers = new ConcurrentHashMap<>();
 
-    private int confirmedVersion;
+    private volatile int confirmedVersion;
     private volatile NodeList list;
     private volatile Lineup lineup;
     private volatile Set<Integer> slow = Set.of();
@@ -132,6 +133,18 @@ public final class KnownNodes {
         return own.version() <= confirmedVersion;
     }
 
+    /**
+     * Tells whether a machine with these names has left. A list from an old disk may say so of one that is back, and whose offer this
+     * node needs to learn that. So a member's later list counts too. It takes no lock, since handshakes call it.
+     */
+    boolean hasLeft(List<String> names) {
+        NodeList own = list;
+        return own.hasLeft(names)
+                && (own.version() <= confirmedVersion
+                        || unconfirmedOffers.values().stream()
+                                .allMatch(offered -> offered.version() <= own.version() || offered.hasLeft(names)));
+    }
+
     /** Tells whether a list has this very process's address for its id. */
     public boolean isListed(NodeList in) {
         return in.addressOf(id).equals(configured.addressOf(id));
@@ -151,7 +164,7 @@ public final class KnownNodes {
         RareLog progress = RareLog.afterAWhile(LOG);
         waiting = true;
         while (!isListed(list)) {
-            progress.info(whyNotListed());
+            whyNotListed().ifPresent(progress::info);
             wait(WAIT_MILLIS);
         }
         waiting = false;
@@ -185,15 +198,20 @@ public final class KnownNodes {
         return list.step().newcomers().contains(new NodeList.Newcomer(id, configured.addressOf(id)));
     }
 
-    private String whyNotListed() {
+    /** Says what this process waits for, unless it is in the list. */
+    public Optional<String> whyNotListed() {
         NodeAddress self = configured.addressOf(id);
-        if (isExpected()) {
-            return "Node " + id + " waits to be let in. 'windlass nodes list' shows what for";
+        if (isListed(list)) {
+            return Optional.empty();
         }
-        return id < list.size()
-                ? "Node %d is at %s, so this process does nothing until 'windlass nodes replace %d %s'"
-                        .formatted(id, list.addressOf(id), id, self)
-                : "The cluster has no node %d, so this process does nothing until 'windlass nodes add %s' gives it that id"
-                        .formatted(id, self);
+        if (isExpected()) {
+            return Optional.of("Node " + id + " waits to be let in. 'windlass nodes list' shows what for");
+        }
+        return Optional.of(
+                id < list.size()
+                        ? "Node %d is at %s, so this process does nothing until 'windlass nodes replace %d %s'"
+                                .formatted(id, list.addressOf(id), id, self)
+                        : "The cluster has no node %d, so this process does nothing until 'windlass nodes add %s' gives it that id"
+                                .formatted(id, self));
     }
 }

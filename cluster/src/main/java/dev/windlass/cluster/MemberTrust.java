@@ -46,8 +46,7 @@ public final class MemberTrust implements X509TrustManager {
         Stream<String> further = names.stream().skip(1).filter(name -> !LOOPBACK_NAMES.contains(name));
         return nodes != null
                 && !caller.equals(own)
-                && nodes.list()
-                        .hasLeft(Stream.concat(names.stream().limit(1), further).toList());
+                && nodes.hasLeft(Stream.concat(names.stream().limit(1), further).toList());
     }
 
     @Override

@@ -44,9 +44,12 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     public void awaitQuorum() throws InterruptedException {
         RareLog progress = RareLog.afterAWhile(LOG);
         while (!commitBarrier()) {
-            progress.info(
-                    "Node %d waits for a quorum of the voters at %s, which must share its certificate authority, if any"
-                            .formatted(config.id(), config.zooKeeperConnectString()));
+            // The voters do not answer a host that has left, so waiting for them is then not the cause.
+            progress.info(config.known()
+                    .whyNotListed()
+                    .orElseGet(() ->
+                            "Node %d waits for a quorum of the voters at %s, which must share its certificate authority, if any"
+                                    .formatted(config.id(), config.zooKeeperConnectString())));
         }
     }
 
