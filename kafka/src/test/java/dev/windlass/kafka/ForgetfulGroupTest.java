@@ -30,10 +30,13 @@ class ForgetfulGroupTest extends SourceFixture {
     @Test
     void unfinishedBatchesCountOnceAfterTheOffsetsAreLost() throws Exception {
         int links = 2 * Batch.SAFE_LINKS;
-        produce(0, 0, links, 0);
+        // A new group would not cut its batches here.
+        produce(0, 0, 3, 0);
+        readUpTo(3);
+        produce(0, 3, links, 0);
         cluster.losesReply = () -> true;
         Running first = start(NEVER, NEVER);
-        await(() -> !cluster.accepted().isEmpty());
+        await(() -> cluster.accepted().size() > 3);
         first.stop();
         cluster.losesReply = () -> false;
         admin.deleteConsumerGroups(List.of(group)).all().get();

@@ -73,6 +73,7 @@ class SecuredClusterIT {
         "POST, /v1/links, ingest",
         "POST, /v1/records, ingest",
         "POST, /v1/watermark, ingest",
+        "GET, /v1/keys/first, ingest",
         "POST, /v1/holds/feed, ingest",
         "DELETE, /v1/holds/feed, ingest",
         "POST, /v1/clock, admin",
