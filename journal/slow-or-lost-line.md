@@ -21,3 +21,9 @@ connection that was used last but one is the other.
 It sent up to 32 pages of 2 MiB at once, so on a line of under 130 KB a second each fell below the least rate of an upload. It now shares `Pace` with `ingest`.
 My first form counted pages, and on a line of 50 KB a second it still never ended: each partition's first page was empty and quick, so all 32 were allowed before any large one had been timed. It now counts bytes.
 `PaceTest.slowCallsGoOneAtATime…` covers that. A cluster that takes over 2 s for a page gets them one at a time.
+
+## On real nodes
+
+A backup that needs 45 s on a line of 400 kbit/s, with `--parallel 32`, was restored in 53 s. The command of 0.3.0 had not finished after 208 s. With a queue of only 20 KB on that line, even `--parallel 1` took 184 s.
+
+Behind a proxy that ended one bulk connection, a read that needed it got a 503, the next window was published in 8 s without the node, and the node came back once the proxy let it.

@@ -20,3 +20,7 @@ A snapshot still holds the metadata's writes for a time that grows with the tree
 
 The reader of the libraries (a model) saw that ZooKeeper keeps counters for every top-level name for good, and each page of history has its own. Nothing reads them, so the voter now has no provider of metrics.
 `ZooKeeperMetadataTest.aDeletedKeyLeavesNoCounterBehind` shows it.
+
+## On real nodes afterwards
+
+The same three nodes warned at 44,000 ledgers, refused links at 56,000, and published what they had accepted. At 104,000, the limit for a voter without partitions, one was killed, caught up and voted again. With more memory the shortage ended.
