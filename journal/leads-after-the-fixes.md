@@ -4,7 +4,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Storage and changes of nodes
 
-- Seen once: with all three disks of three empty, `blocked_by` says "Not enough non-faulty bookies available", and names no disk.
 - The voters' catalog, and the totals of kept windows, are in no budget.
 
 ## Closing

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.apache.bookkeeper.client.BKException;
 
 /** One node's bookie, its client of all bookies, and the repair of its copies. */
 public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
@@ -68,7 +69,18 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
 
     @Override
     public CompletableFuture<Writer> create(String owner) {
-        return LedgerWriter.create(client, catalog, owner);
+        return LedgerWriter.create(client, catalog, owner)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure)));
+    }
+
+    /** Stores that are all being refilled refuse a ledger together, which BookKeeper reports as too few bookies. */
+    private Throwable explain(Throwable failure) {
+        return supervisor.isRefilling()
+                        && BKException.getExceptionCode(failure) == BKException.Code.NotEnoughBookiesException
+                ? new IOException(
+                        "Too few nodes take it, and node %d has an empty or old disk. Start any that are down, and put back the disks that they last ran on"
+                                .formatted(peers.self()))
+                : failure;
     }
 
     @Override

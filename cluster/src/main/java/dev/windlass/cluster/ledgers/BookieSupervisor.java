@@ -75,6 +75,11 @@ final class BookieSupervisor implements AutoCloseable {
         catchingUp = busy;
     }
 
+    boolean isRefilling() {
+        Run current = run;
+        return current != null && current.generation().isBehind();
+    }
+
     Copies copies() {
         if (space.isFull()) {
             return Copies.DISK_FULL;

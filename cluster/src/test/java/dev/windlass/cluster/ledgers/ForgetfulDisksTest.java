@@ -101,7 +101,7 @@ class ForgetfulDisksTest {
                                 .handle((_, failure) -> failure)
                                 .join())
                         .as("the failure to create a ledger on stand-ins alone")
-                        .isNotNull();
+                        .hasMessageContaining("node 0 has an empty or old disk");
                 assertThat(cluster.node(0).copies()).isEqualTo(Copies.REPAIRING);
                 cluster.stop(0, 1, 2);
             }

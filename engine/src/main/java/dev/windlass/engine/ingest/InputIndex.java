@@ -5,33 +5,46 @@ import dev.windlass.engine.log.Span;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds each kept window's input in a journal. Bundled windows have no entry of their own: see {@link Part}. */
 final class InputIndex {
+    /** Together these keep a checkpoint small. Past them, a window keeps what lies between its records. */
+    private static final int MAX_SCATTERED_WINDOWS = 16;
+
+    private static final int MAX_STRETCHES = 1_024;
+
     /** A bundle counts under its last window, which keeps it in the journal for as long as it is needed. */
     private final Extents extents = new Extents(this::noteJoined);
 
     private final List<Bundles> bundles = new ArrayList<>();
+
+    /** The pieces of those extents that have whole ledgers between their records, as a window far ahead does. */
+    private final NavigableMap<Long, List<Extents.Extent>> scattered = new TreeMap<>();
 
     /** The range of windows that one record has in bundles, or that share an extent. Part of the stored format. */
     record Bundles(long firstWindow, long lastWindow, Span span) {}
 
     void restore(InputCheckpoint checkpoint) {
         bundles.addAll(checkpoint.bundles());
-        checkpoint.extents().forEach(extents::add);
+        checkpoint.extents().forEach(this::add);
     }
 
     InputCheckpoint checkpoint(long position, List<Decision> decisions, List<WindowCount> unpublished) {
-        return new InputCheckpoint(position, decisions, extents.all(), List.copyOf(bundles), unpublished);
+        List<Extents.Extent> stretches = extents.all().stream()
+                .flatMap(whole -> scattered.getOrDefault(whole.window(), List.of(whole)).stream())
+                .toList();
+        return new InputCheckpoint(position, decisions, stretches, List.copyOf(bundles), unpublished);
     }
 
     void add(List<Part> parts, Span span, int recordBytes) {
         if (parts.isEmpty()) {
             extents.addExpired(recordBytes);
         }
-        parts.forEach(part -> extents.add(new Extents.Extent(part.lastWindow(), span, recordBytes / parts.size())));
+        parts.forEach(part -> add(new Extents.Extent(part.lastWindow(), span, recordBytes / parts.size())));
         parts.stream()
                 .filter(Part::isBundle)
                 .findFirst()
@@ -41,6 +54,7 @@ final class InputIndex {
 
     void expireThrough(long window) {
         extents.expireThrough(window);
+        scattered.headMap(window, true).clear();
         bundles.removeIf(some -> some.lastWindow() <= window);
     }
 
@@ -59,8 +73,28 @@ final class InputIndex {
         return extents;
     }
 
+    private void add(Extents.Extent added) {
+        extents.get(added.window()).ifPresent(earlier -> noteStretch(earlier, added));
+        extents.add(added);
+    }
+
+    private void noteStretch(Extents.Extent earlier, Extents.Extent added) {
+        boolean apart = earlier.span().leavesLedgerBefore(added.span());
+        if (apart && scattered.size() < MAX_SCATTERED_WINDOWS) {
+            scattered.computeIfAbsent(added.window(), _ -> new ArrayList<>(List.of(earlier)));
+        }
+        List<Extents.Extent> stretches = scattered.get(added.window());
+        if (stretches != null) {
+            stretches.add(
+                    apart && stretches.size() < MAX_STRETCHES
+                            ? added
+                            : stretches.removeLast().plus(added));
+        }
+    }
+
     /** Windows whose extents have been joined are found like those of a bundle, which takes in the bundles that end among them. */
     private void noteJoined(Extents.Extent joined, long firstWindow) {
+        scattered.subMap(firstWindow, true, joined.window(), true).clear();
         Predicate<Bundles> endsWithin =
                 some -> firstWindow <= some.lastWindow() && some.lastWindow() <= joined.window();
         List<Bundles> within = bundles.stream().filter(endsWithin).toList();

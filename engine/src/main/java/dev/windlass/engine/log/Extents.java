@@ -37,7 +37,7 @@ public final class Extents {
 
     /** The stretch of a journal that holds a window's records, among others. Part of the stored format. */
     public record Extent(long window, Span span, long bytes) {
-        private Extent plus(Extent later) {
+        public Extent plus(Extent later) {
             return new Extent(later.window, span.covering(later.span), bytes + later.bytes);
         }
     }
@@ -86,7 +86,11 @@ public final class Extents {
     }
 
     public Optional<Span> of(long window) {
-        return Optional.ofNullable(byWindow.get(window)).map(Extent::span);
+        return get(window).map(Extent::span);
+    }
+
+    public Optional<Extent> get(long window) {
+        return Optional.ofNullable(byWindow.get(window));
     }
 
     public List<Extent> all() {

@@ -36,6 +36,11 @@ public record Span(long start, long end) {
         return start < other.end && other.start < end;
     }
 
+    /** Tells whether a whole ledger lies between this span and a later one. */
+    public boolean leavesLedgerBefore(Span later) {
+        return segmentOf(later.start) - segmentOf(end) > 1;
+    }
+
     public Span covering(Span other) {
         return new Span(Math.min(start, other.start), Math.max(end, other.end));
     }
