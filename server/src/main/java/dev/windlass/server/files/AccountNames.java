@@ -90,15 +90,19 @@ final class AccountNames {
 
     /** Tells whether two kinds cannot be the same, as a device is neither a customer nor a card. */
     static boolean arePlainlyTwo(String kind, String other) {
-        Predicate<String> thing = name -> name.matches(THINGS + "|ip");
+        Predicate<String> thing = name -> name.matches("(" + THINGS + "|terminal|session).*|ip(address)?");
         return Stream.of(kind, other).anyMatch(thing)
                 && Stream.of(kind, other).allMatch(thing.or(AccountNames::isOfParties));
     }
 
-    /** Tells whether a name is that of the type of an end, as from_type is beside from_id. */
+    /** Tells whether a name is that of the type of an end, as from_type is beside from_id, and type1 beside node1. */
     static boolean isOfTheTypeOf(String name, String end) {
         String stem = Role.plain(end).replaceFirst("id$", "");
-        return !stem.isEmpty() && Role.plain(name).matches(Pattern.quote(stem) + "(id)?(type|kind)");
+        String side = stem.replaceFirst("^(node|vertex|entity|id)", "");
+        String rest = Role.plain(name).replaceFirst("(node|vertex|entity|id)?(type|kind|label)", "");
+        return !stem.isEmpty()
+                && !rest.equals(Role.plain(name))
+                && (rest.equals(stem) || rest.equals(Role.plain(end)) || (!side.isEmpty() && rest.equals(side)));
     }
 
     private static String spaced(String name) {

@@ -57,8 +57,8 @@ final class IdKinds {
         if (differ(src, dst) && layout.body().shared(columns.of(Role.SRC), columns.of(Role.DST)) > 0) {
             throw overlap(columns.describe(Role.SRC), columns.describe(Role.DST));
         }
-        if (src.prefix.equals(dst.prefix) && !oneKind && options.idPrefixes.isEmpty()) {
-            refuseAnIdOfTwoTypes(layout.body(), columns);
+        if (!areChosenByNumber() && options.idPrefixes.isEmpty()) {
+            refuseAnIdOfTwoTypes(layout.body(), columns, Map.of(Role.SRC, src.prefix, Role.DST, dst.prefix));
         }
         return Stream.of(Map.entry(Role.SRC, src), Map.entry(Role.DST, dst))
                 .map(end -> {
@@ -75,13 +75,17 @@ final class IdKinds {
         if (options.src == null || options.dst == null) {
             return false;
         }
-        return (Sample.isNumber(options.src) && Sample.isNumber(options.dst))
+        return areChosenByNumber()
                 || columns.free(_ -> true).isEmpty()
                 || !AccountNames.arePlainlyTwo(src.name, dst.name);
     }
 
+    private boolean areChosenByNumber() {
+        return Stream.of(options.src, options.dst).allMatch(column -> column != null && Sample.isNumber(column));
+    }
+
     /** A table that links things of any type says in two more columns what each id is. */
-    private void refuseAnIdOfTwoTypes(Sample body, Columns columns) {
+    private void refuseAnIdOfTwoTypes(Sample body, Columns columns, Map<Role, String> prefixes) {
         Map<String, String> types = new HashMap<>();
         for (Role end : List.of(Role.SRC, Role.DST)) {
             for (int column : columns.free(at -> AccountNames.isOfTheTypeOf(columns.nameOf(at), columns.nameOf(end)))) {
@@ -89,9 +93,10 @@ final class IdKinds {
                     String id = row.cell(columns.of(end));
                     String type = row.cell(column);
                     if (Stream.of(id, type).noneMatch(DoubtfulIds::isPlaceholder)
-                            && !types.computeIfAbsent(id, _ -> type).equalsIgnoreCase(type)) {
+                            && !types.computeIfAbsent(prefixes.get(end) + id, _ -> type)
+                                    .equalsIgnoreCase(type)) {
                         throw new CommandFailure(("%s has two types, so %s may tell of two kinds of id. If it does, add"
-                                        + " --src-prefix and --dst-prefix, or convert the file so that each id starts with"
+                                        + " --src-prefix and --dst-prefix where each end has one type, or else convert the file so that each id starts with"
                                         + " its type. If they are one kind, add %s")
                                 .formatted(Excerpts.quote(id), columns.describe(column), oneKindAdvice));
                     }

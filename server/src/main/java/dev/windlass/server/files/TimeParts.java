@@ -11,22 +11,30 @@ final class TimeParts {
     private static final Pattern NAME_OF_A_TIME =
             Pattern.compile(".*(time|ts|stamp|epoch|date|edat|edon)(utc|m?s)?|(time|ts|epoch|unix).*|.*ed");
     private static final Pattern NAME_OF_A_CLOCK =
-            Pattern.compile(".*(time|hour|hhmm|hhmmss|zeit|heure|hora)(ofday|utc|local)?|hr|hh");
+            Pattern.compile(".*(time|hour|hhmm|hhmmss|zeit|heure|hora|stunde)(ofday|utc|local)?|hours|hr|hh?");
     private static final Pattern NAME_OF_A_SPAN = Pattern.compile(".*(duration|elapsed|length|wait|delay|spent).*");
-    private static final Pattern NAME_OF_A_ZONE =
-            Pattern.compile(".*(timezone|utcoffset|gmtoffset)(id|name|minutes|hours)?|tz(offset|name)?");
-    private static final Pattern ZONE = Pattern.compile("[-+](0[0-9]|1[0-4]):?(00|30|45)|[ECMP][SD]T|[CEW]ES?T|[BIJ]ST"
-            + "|(Africa|America|Asia|Australia|Europe|Pacific|US)/.*");
-    private static final Pattern NAME_WITH_A_ZONE = Pattern.compile("(?i).*[^a-z]([ECMP][SD]?T|[CEW]ES?T|[BIJ]ST)\\W*");
-
+    private static final Pattern NAME_OF_OTHER_NUMBERS =
+            Pattern.compile(".*(zip|(zip|post|postal|sort)code|cents|salary)|lat|lon|lng|.*itude");
+    private static final Pattern NAME_OF_MINUTES = Pattern.compile(".*minutes?|mins?|mm?");
+    private static final Pattern NAME_OF_SECONDS = Pattern.compile("second|sec|ss?");
     private static final Pattern NAME_OF_UTC = Pattern.compile("(utc|gmt).*|.*(utc|gmt)");
 
     private static final Pattern CLOCK_DIGITS = Pattern.compile("([01][0-9]|2[0-3])([0-5][0-9])*");
+
+    /** 15:30:45,000, 3:30 p.m., 15:30 Uhr and a data frame's 0 days 15:30:45 */
+    private static final Pattern CLOCK_WITH_EXTRAS =
+            Pattern.compile("(0 days )?[0-2]?[0-9](:[0-5][0-9]){1,2}([.,:][0-9]+)?( ?[\\p{L}. ]{1,5})?");
+
+    /** 15-30-45, 153045.0 from a data frame, and 153045000 */
+    private static final Pattern RESPELLED_DIGITS =
+            Pattern.compile("([0-9]{2})-([0-9]{2})-([0-9]{2})|([0-9]{1,6})\\.0|([0-9]{6})[0-9]{3}");
+
     private static final Pattern YEAR = Pattern.compile("(19|20)[0-9]{2}");
 
     /** Among fewer different numbers, it may be chance that none ends in 60 to 99. */
     private static final int CONVINCING_ENDINGS = 12;
 
+    private static final int ROWS_FOR_AN_ODD_ONE = 20;
     private static final int DAY_SECONDS = 86_400;
 
     private final Columns columns;
@@ -62,9 +70,7 @@ final class TimeParts {
             refuseAny(
                     Stream.concat(
                                     Stream.of(time, columns.of(Role.TIME_OF_DAY))
-                                            .filter(column -> NAME_WITH_A_ZONE
-                                                    .matcher(columns.nameOf(column))
-                                                    .matches()),
+                                            .filter(column -> ZoneSigns.areInName(columns.nameOf(column))),
                                     columns.free(this::holdsZones).stream())
                             .toList(),
                     "the zone of the times. Convert the file so that each time has its offset, or add --zone Z if all"
@@ -75,24 +81,52 @@ final class TimeParts {
     /** No option names these, so choosing the time's columns must not drop them. */
     private void refuseLooseParts() {
         int timeOfDay = columns.of(Role.TIME_OF_DAY);
-        List<String> clocks = body.values(timeOfDay == Columns.NONE ? time : timeOfDay).stream()
-                .map(Dates::clockOf)
-                .toList();
-        boolean halfDays = clocks.stream().allMatch(clock -> clock.matches("(0?[1-9]|1[0-2]):[0-9:.]+"));
+        boolean halfDays = timeOfDay == Columns.NONE
+                ? body.mostly(time, value -> isOfHalfADay(Dates.clockOf(value)))
+                : body.mostly(timeOfDay, value -> isOfHalfADay(Dates.withColons(Dates.withoutStandInDate(value))));
         if (halfDays || options.time == null) {
             refuseAny(
-                    columns.free(column -> body.mostly(column, value -> value.matches("(?i)[AP]M"))),
+                    columns.free(column -> body.mostly(column, value -> value.matches("(?i)[AP]\\.?M\\.?"))),
                     "AM or PM for the time. Convert the file so that they stand together"
                             + (halfDays ? "" : ", or choose with --time"));
         }
-        if (holdsSecondsOfTheDay(timeOfDay)) {
-            refuseAny(List.of(timeOfDay), "seconds since midnight. Convert the file so that they read as 15:30:00");
+        if (holdsSecondsOfTheDay(timeOfDay) || holdsOtherMeasures(timeOfDay)) {
+            refuseAny(
+                    List.of(timeOfDay),
+                    "seconds or minutes since midnight, or decimal hours. Convert the file so that they read as 15:30:00");
         }
         if (body.mostly(timeOfDay, value -> value.matches("[0-9]{1,2}"))) {
             refuseAny(
-                    columns.free(column -> Role.plain(columns.nameOf(column)).matches(".*minute|min|mm")),
+                    sixtieths(NAME_OF_MINUTES),
                     "the minutes of the time. Convert the file so that they stand with the hour, as in 15:30");
         }
+        if (body.mostly(timeOfDay, value -> value.matches("[0-9]{1,2}[:.h]?[0-9]{2}"))) {
+            refuseAny(
+                    sixtieths(NAME_OF_SECONDS),
+                    "the seconds of the time. Convert the file so that they stand with the minutes, as in 15:30:00");
+        }
+    }
+
+    private static boolean isOfHalfADay(String clock) {
+        return clock.matches("(0?[1-9]|1[0-2])(:[0-9:.]+|([0-9]{2}){0,2})");
+    }
+
+    private List<Integer> sixtieths(Pattern name) {
+        return columns.free(
+                column -> name.matcher(Role.plain(columns.nameOf(column))).matches()
+                        && body.mostly(column, value -> value.matches("[0-5]?[0-9]")));
+    }
+
+    /** Many of these read as a clock too, so it is not enough to refuse the rows of those that do not. */
+    private boolean holdsOtherMeasures(int column) {
+        List<String> values = body.values(column);
+        long pastSixty = values.stream()
+                .filter(value -> value.matches("[0-9]{1,2}\\.?[6-9][0-9]"))
+                .count();
+        boolean halfHours = values.size() >= CONVINCING_ENDINGS
+                && values.stream().allMatch(value -> value.matches("[0-9]{1,2}\\.[05]0"))
+                && values.stream().anyMatch(value -> value.endsWith("50"));
+        return halfHours || (pastSixty > 1 && 10 * pastSixty > values.size());
     }
 
     private void findTimeOfDay() {
@@ -133,12 +167,19 @@ final class TimeParts {
         return !NAME_OF_A_SPAN.matcher(name).matches()
                 && (named
                         || body.mostly(column, Dates::looksLikeTimeOfDay)
+                        || body.mostly(column, CLOCK_WITH_EXTRAS.asMatchPredicate())
                         || (mayBeAnything(column) && (holdsBareClocks(column) || holdsSecondsOfTheDay(column))));
     }
 
     private boolean mayBeAnything(int column) {
         String name = columns.nameOf(column);
-        return name.isEmpty() || !(AccountNames.isOfRows(name) || AccountNames.isOfAnAttribute(name));
+        String plain = Role.plain(name);
+        return name.isEmpty()
+                || !(AccountNames.isOfRows(name)
+                        || AccountNames.isOfAnAttribute(name)
+                        || Role.WEIGHT.isCalled(name)
+                        || (AccountNames.suggestsAccounts(name) && plain.endsWith("id"))
+                        || NAME_OF_OTHER_NUMBERS.matcher(plain).matches());
     }
 
     /** Such numbers lie mostly in the waking hours, none is past the day's end, and many end as no clock does. */
@@ -157,18 +198,21 @@ final class TimeParts {
 
     /** 153045, 1530 and 15.30 could be any numbers, unless many keep within a clock's limits or one has its zero. */
     private boolean holdsBareClocks(int column) {
-        List<String> values = body.values(column).stream()
-                .map(value -> Dates.withColons(value).replace(":", ""))
+        List<String> all = body.values(column);
+        List<String> values = all.stream()
+                .map(value -> RESPELLED_DIGITS.matcher(value).matches()
+                        ? RESPELLED_DIGITS.matcher(value).replaceFirst("$1$2$3$4$5")
+                        : Dates.withColons(value).replace(":", ""))
+                .filter(Dates::looksLikeDigitsOfClock)
                 .toList();
-        if (!values.stream().allMatch(Dates::looksLikeDigitsOfClock)
-                || values.stream()
-                        .allMatch(value ->
-                                value.length() < 3 || YEAR.matcher(value).matches())) {
+        if (values.stream()
+                .allMatch(value -> value.length() < 3 || YEAR.matcher(value).matches())) {
             return false;
         }
         int digits = values.stream().anyMatch(value -> value.length() > 4) ? 6 : 4;
         List<String> clocks = values.stream()
                 .map(value -> StringUtils.leftPad(value, digits, '0'))
+                .filter(CLOCK_DIGITS.asMatchPredicate())
                 .toList();
         long endings = clocks.stream()
                 .flatMap(clock -> Stream.of(clock.substring(2, 4), clock.substring(digits - 2)))
@@ -176,7 +220,9 @@ final class TimeParts {
                 .count();
         boolean padded =
                 digits == 6 && clocks.equals(values) && values.stream().anyMatch(value -> value.startsWith("0"));
-        return clocks.stream().allMatch(CLOCK_DIGITS.asMatchPredicate()) && (padded || endings >= CONVINCING_ENDINGS);
+        // An odd value, such as 240000 or a footer's, must not cost the other rows their times of day.
+        return all.size() - clocks.size() <= all.size() / ROWS_FOR_AN_ODD_ONE
+                && (padded || endings >= CONVINCING_ENDINGS);
     }
 
     /** A duration looks the same, so the column must be named as the date's time, or follow the date with no other name. */
@@ -233,13 +279,8 @@ final class TimeParts {
     }
 
     private boolean holdsZones(int column) {
-        boolean named =
-                NAME_OF_A_ZONE.matcher(Role.plain(columns.nameOf(column))).matches();
-        boolean follows = column == Math.max(time, columns.of(Role.TIME_OF_DAY)) + 1
-                && !AccountNames.isOfAnAttribute(columns.nameOf(column).replaceFirst("(?i)zone$", ""));
-        boolean plain = body.mostly(column, value -> ZONE.matcher(value).matches() && value.matches(".*[/:].*"));
-        return (named || plain || (follows && body.mostly(column, ZONE.asMatchPredicate())))
-                && !body.values(column).stream().allMatch(zone -> zone.matches("(Etc/)?UTC|GMT|Z|[-+]?[0:]+"));
+        boolean follows = column == Math.max(time, columns.of(Role.TIME_OF_DAY)) + 1;
+        return ZoneSigns.areInColumn(body, column, columns.nameOf(column), follows);
     }
 
     private void refuseAny(List<Integer> found, String what) {

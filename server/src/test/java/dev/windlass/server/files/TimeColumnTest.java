@@ -260,10 +260,114 @@ class TimeColumnTest {
             src,dst,date,hour,minute;1,2,2024-03-15,15,30 | --time-of-day hour             | 'minute'
             src,dst,date,time,half;1,2,2024-03-15,3:30,PM | --time date --time-of-day time | 'half'
             src,dst,time,half;1,2,2024-03-15 03:30,PM     | --time time                    | 'half'
+            src,dst,date,h,m;1,2,2024-03-15,15,30         | --time-of-day h                | 'm'
+            src,dst,date,hour,minutes;1,2,2024-03-15,15,30 | --time-of-day hour            | 'minutes'
+            src,dst,date,hour,half;1,2,2024-03-15,3,PM    | --time date --time-of-day hour | 'half'
+            src,dst,date,time,half;1,2,2024-03-15,3.30,PM | --time date --time-of-day time | 'half'
+            src,dst,date,time,half;1,2,2024-03-15,0330,PM | --time date --time-of-day time | 'half'
+            src,dst,date,time,half;1,2,2024-03-15,3:30,p.m. | --zone UTC                   | 'half'
+            src,dst,date,time,second;1,2,2024-03-15,15:30,7 | --zone UTC                   | 'second'
+            src,dst,time,half;1,2,2024-03-15 03:30,PM;1,2,2024-03-15 03:31,PM;1,2,2024-03-15 15:32, | --time time | 'half'
             """)
     void anOptionDoesNotDropThePartsThatItCannotName(String lines, String options, String part) {
         assertThatThrownBy(() -> Reading.timed(lines.replace(';', '\n'), options.split(" ", -1)))
                 .hasMessageContainingAll(part, "Convert the file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Date(UTC+8)",
+                "Time (GMT-05:00)",
+                "Time (Asia/Singapore)",
+                "Time (SGT)",
+                "Zeit (MEZ)",
+                "time_kst",
+                "timeEST",
+                "EST time",
+                "Date (Eastern)",
+                "Time (EST5EDT)",
+                "local_time",
+                "Time (New York)"
+            })
+    void aZoneInTheTimesNameIsNotDropped(String name) throws IOException {
+        String text = "src,dst," + name + "\n1,2,2024-03-15 23:30:00";
+
+        assertThatThrownBy(() -> Reading.timed(text)).hasMessageContainingAll(name, "--zone");
+        assertThat(Reading.timed(text, "--zone", "Asia/Singapore").links()).containsExactly("1|2|1710516600000|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Time (UTC)",
+                "Date(UTC+0)",
+                "Time (GMT+00:00)",
+                "CREATED_AT",
+                "TXN_DT",
+                "Date/Time",
+                "last_seen",
+                "Time (yyyy/mm/dd)"
+            })
+    void otherNamesNeedNoZone(String name) throws IOException {
+        assertThat(Reading.timed("src,dst," + name + "\n1,2,2024-03-15 15:30:00")
+                        .links())
+                .containsExactly("1|2|1710516600000|");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "zone, EDT",
+        "offset, -0400",
+        "offset, -4",
+        "offset_minutes, -240",
+        "place, UTC-04:00",
+        "place, GMT-4",
+        "place, Eastern Standard Time"
+    })
+    void aZoneInALaterColumnIsNotDropped(String name, String zone) {
+        assertThatThrownBy(() -> Reading.timed("src,dst,time,amount," + name + "\n1,2,2024-03-15 11:30,5," + zone))
+                .hasMessageContainingAll(name, "--zone");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'15:%02d:00,000'",
+                "0 days 15:%02d:00",
+                "3:%02d p.m.",
+                "15:%02d Uhr",
+                "15-%02d-00",
+                "15%02d00.0",
+                "15%02d00000"
+            })
+    void aTimeOfDayInAnotherSpellingIsNotDropped(String clock) {
+        assertThatThrownBy(() -> Reading.timed(besideADate(clock.replace('\'', '"'), 30)))
+                .hasMessageContainingAll("'klo'", "--time-of-day");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1,2,2024-03-15,240000", "Total,,,20 rows"})
+    void oneOddValueDoesNotHideTheOtherRowsTimesOfDay(String row) {
+        assertThatThrownBy(() -> Reading.timed(besideADate("15%02d00", 30) + row))
+                .hasMessageContainingAll("'klo'", "--time-of-day");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"15.50 9.00 10.50", "15.25 15.75 9.00", "15.33 15.67 15.83 9.17", "930 961 1385 1439"})
+    void decimalHoursAndMinutesOfTheDayAreNotReadAsAClock(String clocks) {
+        String rows = clocks.replaceAll("\\S+ ?", "\n1,2,2024-03-15,$0").repeat(4);
+
+        assertThatThrownBy(() -> Reading.timed("src,dst,date,klo" + rows, "--time-of-day", "klo"))
+                .hasMessageContainingAll("'klo'", "Convert the file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zip", "postal_code", "sort_code", "cents", "merchant_id", "weight"})
+    void numbersUnderATellingNameAreNoTimesOfDay(String name) throws IOException {
+        assertThat(Reading.timed(besideADate("15%02d00", 30).replace("klo", name))
+                        .links())
+                .hasSize(20);
     }
 
     @Test

@@ -169,10 +169,28 @@ class TwoReadingsTest {
         assertThat(Reading.of(text, "--src=customer_id", "--dst=device_id", "--dst-prefix=d")
                         .pairs())
                 .isEqualTo("1-d2 2-d3");
+        assertThatThrownBy(
+                        () -> Reading.of(text.replace("device", "terminal"), "--src=customer_id", "--dst=terminal_id"))
+                .hasMessageContaining("two kinds of id");
         assertThat(Reading.of(text, "--src=1", "--dst=2").pairs()).isEqualTo("1-2 2-3");
         assertThat(Reading.of(text.replace("device_id", "payee"), "--src=customer_id", "--dst=payee")
                         .pairs())
                 .isEqualTo("1-2 2-3");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            from_id,from_type,to_id,to_type | --src=from_id --dst=to_id
+            from_id,from_type,to_id,to_type | --src-prefix=a --dst-prefix=b
+            node1,type1,node2,type2         | --header
+            src,src_label,dst,dst_label     | --header
+            """)
+    void anIdOfTwoTypesStopsUntilNumbersSayThatItIsOne(String header, String options) throws IOException {
+        String text = header + "\n1,user,7,card\n2,user,7,device\n3,user,8,card";
+
+        assertThatThrownBy(() -> Reading.of(text, options.split(" ", -1)))
+                .hasMessageContainingAll("'7' has two types", "--src 1 --dst 3");
+        assertThat(Reading.of(text, "--src=1", "--dst=3").pairs()).isEqualTo("1-7 2-7 3-8");
     }
 
     @Test
