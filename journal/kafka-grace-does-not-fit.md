@@ -16,4 +16,6 @@ My first form let a quiet partition reach the present on the manual clock too. T
 
 **Cost.** While the cluster refuses or is slow, a source reads and parses up to a grace of each partition again every second, four partitions at a time. With over 16 partitions it makes more requests.
 
+**Measured.** A backlog of 1.8 million links in 300 partitions went into one node of 400 MB in 373 s, with no dead letter, on an overloaded machine. The first window waited about three minutes, probably for the scouts to visit each partition twice. A run with twice the links was half done when its script gave up after 330 s. Neither was run on the earlier code.
+
 **What is left.** The records before a window's last link must still fit. So a link that lies a long way out of order, behind more later links than there is memory for, waits for more memory.
