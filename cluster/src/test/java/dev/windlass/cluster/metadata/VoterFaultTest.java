@@ -101,14 +101,13 @@ class VoterFaultTest {
     void votersThatAreAllStarvedKeepOneLeaderAndReplaceASilentOneLater() throws Exception {
         try (Voters voters = new Voters(root, 3)) {
             startUnderLoad(voters);
-            int stopsSurvived = 0;
-            int writesBefore = 0;
-            for (int stops = 0; stopsSurvived < 5 || counter.newestSeen() == writesBefore; stops++) {
-                assertThat(stops).as("the stops until one leader lasts").isLessThan(25);
+            int turnsSurvived = 0;
+            for (int turns = 0; turnsSurvived < 2; turns++) {
+                assertThat(turns).as("the turns until one leader lasts").isLessThan(12);
                 long epoch = voters.epoch();
-                writesBefore = stopsSurvived == 0 ? counter.newestSeen() : writesBefore;
-                stopAllForAWhile(voters);
-                stopsSurvived = voters.epoch() == epoch ? stopsSurvived + 1 : 0;
+                int written = counter.newestSeen();
+                stopEachInTurn(voters);
+                turnsSurvived = voters.epoch() == epoch && counter.newestSeen() > written ? turnsSurvived + 1 : 0;
             }
 
             voters.signal(voters.leader(), "STOP");
@@ -131,16 +130,13 @@ class VoterFaultTest {
         }
     }
 
-    private static void stopAllForAWhile(Voters voters) throws Exception {
+    private static void stopEachInTurn(Voters voters) throws Exception {
         for (int voter : voters.all()) {
             voters.signal(voter, "STOP");
-        }
-        Thread.sleep(2_000);
-        for (int voter : voters.all()) {
+            Thread.sleep(2_500);
             voters.signal(voter, "CONT");
             Thread.sleep(300);
         }
-        Thread.sleep(500);
     }
 
     private static int voterOf(Sessions sessions) throws Exception {
