@@ -11,6 +11,12 @@ import dev.windlass.engine.wire.Rpc;
  * from the ledgers.
  */
 public record Follow(int partition, int follower) implements Request<Follow.End> {
+    /** The caller looks up this often, and so soon leaves a dead owner for a commit that readers are waiting for. */
+    @Override
+    public long doubtAfterMillis() {
+        return Rpc.LATE_MILLIS;
+    }
+
     /**
      * {@code committed} is of the moment at which the journal had this outline.
      *

@@ -117,10 +117,10 @@ final class Standby {
                 replica.space().noteOwners(known.footprint());
                 settledBytes = known.settledBytes();
                 replica.use(() -> follow(new JournalView(node.storage(), known.journal()), committed));
+                node.fibers().sleep(MIN_POLL_MILLIS);
             } catch (EngineException e) {
                 LOG.debug("The standby of partition {} will try again: {}", partition, e.getMessage());
             }
-            node.fibers().sleep(MIN_POLL_MILLIS);
             node.view()
                     .changed()
                     .await(() -> takingOver != wasTakingOver || lacksCommit(), POLL_MILLIS - MIN_POLL_MILLIS);
