@@ -109,7 +109,11 @@ public final class KnownNodes {
     /** Like {@link #adopt}, for a list that running voters are known to have stored. */
     public synchronized void adoptConfirmed(NodeList agreed) {
         adopt(agreed);
-        if (agreed.equals(list)) {
+        if (agreed.agreesWith(list)) {
+            // Either copy may have passed through 0.3.0, which drops the former hosts.
+            if (!agreed.formerHosts().isEmpty()) {
+                list = agreed;
+            }
             confirmedVersion = agreed.version();
         }
     }

@@ -112,6 +112,12 @@ public record NodeList(
                         .noneMatch(named);
     }
 
+    /** Tells whether this is the same version of the same list. A copy that has passed through 0.3.0 lacks the former hosts. */
+    public boolean agreesWith(NodeList other) {
+        return equals(
+                new NodeList(other.cluster, other.version, other.voterChanges, other.entries, other.step, formerHosts));
+    }
+
     public boolean isChanging() {
         return !step.equals(Step.NONE) || !nodes(State.RETIRING).isEmpty();
     }

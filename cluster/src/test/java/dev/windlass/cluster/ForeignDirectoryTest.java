@@ -262,6 +262,34 @@ class ForeignDirectoryTest {
         assertThat(damaged.config().known().list()).isEqualTo(changed);
     }
 
+    @Test
+    void aListThatAnEarlierReleaseSavedWithoutItsFormerHostsIsCompleted() throws Exception {
+        createBoth(3);
+        NodeList first = config(LATER, 0, 3).known().list();
+        NodeList agreed = new NodeList(first.cluster(), 1, 1, first.entries(), NodeList.Step.NONE, List.of("gone"));
+        List<Node> before = start(LATER, LATER, LATER);
+        for (Node node : before) {
+            node.platform();
+        }
+        NodeRegister register = before.getFirst().start().get().nodeRegister();
+        while (register.read().version() == 0) {
+            register.replace(first, agreed);
+        }
+        stop();
+        new NodeListFile(directory(LATER, 0)).write(agreed);
+        new NodeListFile(directory(LATER, 1)).write(agreed);
+        new NodeListFile(directory(LATER, 2))
+                .write(new NodeList(first.cluster(), 1, 1, first.entries(), NodeList.Step.NONE, List.of()));
+
+        Node upgraded = start(LATER, LATER, LATER).get(2);
+
+        assertHolds(upgraded, LATER);
+        KnownNodes known = upgraded.config().known();
+        assertThat(known.departure()).isNotDone();
+        assertThat(known.list()).isEqualTo(agreed);
+        assertThat(known.isConfirmed(agreed)).isTrue();
+    }
+
     /** The lists differ in the address of a voter, or in that of the node itself. */
     @ParameterizedTest
     @ValueSource(ints = {4, 5})

@@ -124,7 +124,7 @@ public final class NodeRegister {
         }
         byte[] stored = zooKeeper.getData(Catalog.NODES, false, stat);
         if (stat.getVersion() > own.version()
-                || (stat.getVersion() == own.version() && own.equals(NodeList.FORMAT.decode(stored)))) {
+                || (stat.getVersion() == own.version() && own.agreesWith(NodeList.FORMAT.decode(stored)))) {
             known.adoptConfirmed(NodeList.FORMAT.decode(stored));
         } else {
             known.depart(new OutOfStepException(NEVER_AGREED).departure());

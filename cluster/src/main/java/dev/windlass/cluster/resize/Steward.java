@@ -71,7 +71,8 @@ final class Steward {
         }
         for (Newcomer newcomer : list.step().newcomers()) {
             PeerCalls.Introduction answer = PeerCalls.exchangeLists(config, newcomer.id(), newcomer.address());
-            if (!answer.waitingToJoin() || answer.list().filter(list::equals).isEmpty()) {
+            if (!answer.waitingToJoin()
+                    || answer.list().filter(list::agreesWith).isEmpty()) {
                 return;
             }
         }
