@@ -204,7 +204,7 @@ public final class NodeCommand implements Callable<Integer> {
         Platform platform = cluster.platform();
         Settings agreed = agree(config, settings, platform.metadata());
         EngineSettings engineSettings = SettingsRegister.followKeeping(
-                        platform.metadata(), agreed, kept -> options.keepingAtLeast(agreed, kept))
+                        platform.metadata(), id, agreed, kept -> options.keepingAtLeast(agreed, kept))
                 .forEngine();
         SettingsRegister.agreeOnColumns(platform.metadata(), ColumnPlaces.of(plan));
         backend.attach(engineSettings);

@@ -1,5 +1,6 @@
 package dev.windlass.server.node;
 
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class SettingsRegister {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsRegister.class);
     private static final String KEY = "server.settings";
-    private static final String LATEST_KEY = "server.latest-settings";
+    private static final String VOTER_KEY = "server.settings-of-voter-";
     private static final String COLUMNS_KEY = "server.columns";
     private static final StoredFormat<ColumnPlaces> COLUMNS =
             new StoredFormat<>("record of the job's columns", ColumnPlaces.class, "ColumnPlaces");
@@ -45,20 +46,35 @@ final class SettingsRegister {
         });
     }
 
-    /** Returns the settings that a node makes of what the last node to start has kept, and records them for the next. */
-    static Settings followKeeping(Metadata metadata, Settings ours, Function<Keeping, Settings> follow)
+    /**
+     * Returns the settings that a node makes of the most that any voter last started with. Each voter records its own, so that one
+     * with a wrong option does not make the cluster forget what the others keep.
+     */
+    static Settings followKeeping(Metadata metadata, int node, Settings ours, Function<Keeping, Settings> follow)
             throws InterruptedException {
         Settings first = firstSettings(metadata, ours);
         return insist(() -> {
-            Optional<Metadata.Versioned> stored = metadata.read(LATEST_KEY).get();
-            Keeping latest = stored.map(
-                            found -> Settings.fromJson(found.value(), "The cluster's record of its latest settings"))
-                    .orElse(first)
-                    .kept();
-            Settings next = follow.apply(latest);
-            int version = stored.map(Metadata.Versioned::version).orElse(Metadata.ABSENT);
-            boolean isStored = next.kept().equals(latest)
-                    || metadata.compareAndSet(LATEST_KEY, version, next.toJson())
+            Keeping longest = new Keeping(0, 0);
+            int ownVersion = Metadata.ABSENT;
+            Keeping recorded = node < first.nodes() ? first.kept() : longest;
+            for (int voter = 0; voter < EngineSettings.MAX_VOTERS; voter++) {
+                Optional<Metadata.Versioned> stored =
+                        metadata.read(VOTER_KEY + voter).get();
+                if (stored.isPresent()) {
+                    Settings latest = Settings.fromJson(stored.get().value(), "A voter's record of its settings");
+                    longest = longest.or(latest.kept());
+                    if (voter == node) {
+                        ownVersion = stored.get().version();
+                        recorded = latest.kept();
+                    }
+                } else if (voter < first.nodes()) {
+                    longest = longest.or(first.kept());
+                }
+            }
+            Settings next = follow.apply(longest);
+            boolean isStored = node >= EngineSettings.MAX_VOTERS
+                    || next.kept().equals(recorded)
+                    || metadata.compareAndSet(VOTER_KEY + node, ownVersion, next.toJson())
                             .get();
             return isStored ? Optional.of(next) : Optional.empty();
         });

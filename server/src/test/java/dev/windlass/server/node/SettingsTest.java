@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.Keeping;
+import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.Main;
+import dev.windlass.server.support.MemoryMetadata;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +45,34 @@ class SettingsTest {
         assertThat(options.keepingAtLeast(options.forNewCluster(3), new Keeping(windows, links))
                         .kept())
                 .isEqualTo(new Keeping(keptWindows, keptLinks));
+    }
+
+    @Test
+    void oneNodesWrongRetentionIsNotFollowedOnceItIsLeftOut() throws InterruptedException {
+        Metadata metadata = new MemoryMetadata();
+        start(metadata, 0, "--keep 2000");
+        for (int node = 0; node < 3; node++) {
+            start(metadata, node, "--keep 9000");
+        }
+        start(metadata, 1, "--keep 90");
+        start(metadata, 5, "--keep 90");
+
+        for (int node : List.of(1, 0, 2, 5)) {
+            assertThat(start(metadata, node, "--grace 1s")).isEqualTo(new Keeping(9000, 9000));
+        }
+    }
+
+    @Test
+    void aShorterRetentionIsFollowedOnceAllVotersHaveIt() throws InterruptedException {
+        Metadata metadata = new MemoryMetadata();
+        start(metadata, 0, "--keep 9000");
+        start(metadata, 0, "--keep 2000");
+        start(metadata, 1, "--keep 2000");
+        assertThat(start(metadata, 5, "--grace 1s")).isEqualTo(new Keeping(9000, 9000));
+
+        start(metadata, 2, "--keep 2000");
+
+        assertThat(start(metadata, 3, "--grace 1s")).isEqualTo(new Keeping(2000, 2000));
     }
 
     @Test
@@ -87,6 +118,14 @@ class SettingsTest {
             assertThatThrownBy(() -> Settings.fromJson(damaged.getBytes(UTF_8), "here"))
                     .hasMessageContaining("damaged");
         }
+    }
+
+    /** Returns what a node keeps in a cluster that began with three. */
+    private static Keeping start(Metadata metadata, int node, String arguments) throws InterruptedException {
+        SettingsOptions options = options(arguments);
+        Settings own = options.forNewCluster(3);
+        return SettingsRegister.followKeeping(metadata, node, own, kept -> options.keepingAtLeast(own, kept))
+                .kept();
     }
 
     private static SettingsOptions options(String arguments) {
