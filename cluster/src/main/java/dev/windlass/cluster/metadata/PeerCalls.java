@@ -46,7 +46,7 @@ public final class PeerCalls {
             boolean unconfirmed,
             @Nullable NodeAddress caller) {}
 
-    private record Restarting() {}
+    private record Restarting(boolean refused) {}
 
     private PeerCalls() {}
 
@@ -85,12 +85,14 @@ public final class PeerCalls {
     /**
      * Has a node end its process, to be started again by its supervisor. A pause of this process cannot delay the order, since
      * {@code stillWanted} is asked once the node is waiting for it, and the node waits only for a moment.
+     *
+     * @return false if the node runs on, because it could not start on a disk that takes no writes
      */
-    public static void restart(NodeConfig config, int node, BooleanSupplier stillWanted) throws IOException {
+    public static boolean restart(NodeConfig config, int node, BooleanSupplier stillWanted) throws IOException {
         NodeAddress address = config.known().list().addressOf(node);
         try (GateCall call =
                 new GateCall(config, node, address, new GateQuestion.Restart(), TIMEOUT_MILLIS, stillWanted)) {
-            call.read(RESTARTING);
+            return !call.read(RESTARTING).refused();
         }
     }
 
@@ -118,8 +120,11 @@ public final class PeerCalls {
     }
 
     static void answerRestart(DataOutputStream out, KnownNodes known) throws IOException {
-        known.depart(new Departure(Departure.START_AGAIN, "it was asked to restart"));
-        RESTARTING.write(out, new Restarting());
+        boolean refused = known.isDiskRefusingWrites();
+        if (!refused) {
+            known.depart(new Departure(Departure.START_AGAIN, "it was asked to restart"));
+        }
+        RESTARTING.write(out, new Restarting(refused));
     }
 
     private static @Nullable NodeList unlessFirst(NodeList list) {

@@ -95,7 +95,11 @@ public final class Resizer {
         Outlook before = requireFitToRestart(id);
         Requester.requireCurrentWaiting();
         try {
-            PeerCalls.restart(config, id, () -> System.nanoTime() - startNanos < RESTART_TURN.toNanos() / 2);
+            if (!PeerCalls.restart(config, id, () -> System.nanoTime() - startNanos < RESTART_TURN.toNanos() / 2)) {
+                throw new RefusedStep(
+                        "Node " + id
+                                + " could not start again, since its disk takes no writes. Free some room on it, or restart only the other nodes");
+            }
         } catch (IOException e) {
             throw EngineException.unavailable("Node " + id + " did not answer: " + e.getMessage());
         }

@@ -13,6 +13,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RestartOrderTest {
     @Test
+    void aNodeWhoseDiskTakesNoWritesRunsOn(@TempDir Path root) throws Exception {
+        int firstPort = FreePorts.forNodes(6);
+        NodeConfig sender = NodeConfig.onLoopback(0, 6, firstPort, root.resolve("sender"));
+        NodeConfig target = NodeConfig.onLoopback(5, 6, firstPort, root);
+        try (Voter _ = Voter.start(target)) {
+            target.known().setDiskRefusingWrites(true);
+            assertThat(PeerCalls.restart(sender, 5, () -> true)).isFalse();
+            assertThat(target.known().departure()).isNotDone();
+
+            target.known().setDiskRefusingWrites(false);
+            assertThat(PeerCalls.restart(sender, 5, () -> true)).isTrue();
+            assertThat(target.known().departure()).isDone();
+        }
+    }
+
+    @Test
     void anOrderWhoseSenderWasPausedIsNotCarriedOut(@TempDir Path root) throws Exception {
         int firstPort = FreePorts.forNodes(6);
         NodeConfig sender = NodeConfig.onLoopback(0, 6, firstPort, root.resolve("sender"));

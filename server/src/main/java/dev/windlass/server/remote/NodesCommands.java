@@ -38,6 +38,12 @@ public final class NodesCommands {
 
     private NodesCommands() {}
 
+    private static void throwUnlessPassing(WindlassException failure) {
+        if (failure.status() != WindlassException.NO_ANSWER && failure.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
+            throw failure;
+        }
+    }
+
     abstract static class Waiting extends RemoteCommand {
         final NodeListing awaitSettled(WindlassClient client) throws InterruptedException {
             return await(client, NodeListing::settled);
@@ -57,9 +63,7 @@ public final class NodesCommands {
                     }
                     waitingFor = listing.waitingFor();
                 } catch (WindlassException e) {
-                    if (e.status() != WindlassException.NO_ANSWER && e.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
-                        throw e;
-                    }
+                    throwUnlessPassing(e);
                     waitingFor = "an answer from the cluster";
                 }
                 if (waitingFor != null && !waitingFor.equals(said)) {
@@ -197,10 +201,24 @@ public final class NodesCommands {
                     listing.inState("member").stream().map(NodeListing.Node::id).toList();
             for (int id : ids.isEmpty() ? members : ids) {
                 err().println("Restarting node " + id);
-                client.nodes().restart(id);
+                while (!isOrdered(client, id)) {
+                    var _ = await(client, Restart::mayGoOn);
+                    Thread.sleep(POLL);
+                }
                 listing = await(client, Restart::mayGoOn);
             }
             return print(listing);
+        }
+
+        /** Beside a full disk, the listing may not have shown the last restart yet, and that one can take minutes. */
+        private static boolean isOrdered(WindlassClient client, int id) {
+            try {
+                client.nodes().restart(id);
+                return true;
+            } catch (WindlassException e) {
+                throwUnlessPassing(e);
+                return false;
+            }
         }
 
         /** A listing without a step names a full disk only if it waits for nothing else. */
