@@ -20,3 +20,12 @@ the window closed, and the window waited for the batch. So the refusals hold a w
 **Tests.** `ClientsPartTest.whatIsQueuedBehindASlowCallForTheNextWindowIsWaitedFor`, with cuts of 0.6, 1.1 and 3 s, `whatIsQueuedBehindAPushedBack…` and `whatIsQueuedBehindABatchForTheNextWindowMayMeetAnAbsentNode`.
 
 **Cost.** With no fault, a window also waits for the calls for the next one that are under way as it falls due. A fault in the grace that delays fresh batches now costs what it did with stragglers. Under push-back, windows close up to 8.5 s later.
+
+Five nodes had windows of 10 s, and five fresh links a second went to a healthy one. A worker failed a second before a window was due. Each figure is the lag in seconds, from one run on a busy machine. No link was late.
+
+| Fault | 0.3.0: that window, and the next | 0.4.0 |
+|---|---|---|
+| none | 0.05, 0.06 | 0.07, 0.07 |
+| kill | 2.3, 0.05 | 2.3, 2.3 |
+| pause | 6.3, 0.05 | 11.3, 6.3 |
+| cut | 6.3, 0.03 | 6.3, 6.3 |

@@ -8,7 +8,7 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Closing
 
-- Seen once, on an overloaded machine: 51 s of lag after the coordinator was cut off.
+- Seen: lags of 31 s and 51 s on overloaded machines, which [seem to be waits that chain](bounds-on-lag-in-tests.md#waits-that-chain).
 
 ## Memory and jobs
 

@@ -311,11 +311,11 @@ class NeverLateTest {
             });
             downMillis = needsThem[0] ? Math.max(downMillis, 20_000) : downMillis;
 
-            // A request may meet both nodes, and if ingest has had to wait for them, the first just before their
-            // return.
+            // A request may meet both nodes, and if ingest has had to wait for them, hang in one as it
+            // starts.
             long waitMillis = downMillis < 20_000
                     ? Math.max(first.retryMillis + RETRY_MILLIS, downMillis)
-                    : downMillis + first.retryMillis;
+                    : downMillis - 1_000 + DETOUR_MILLIS;
             assertThat(lagMillis()).isLessThan(waitMillis + 600);
         });
     }
