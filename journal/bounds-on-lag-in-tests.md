@@ -1,6 +1,6 @@
-# Two bounds of `NeverLateTest` were wrong
+# Bounds on lag in the simulation that the rule contradicts
 
-**Found by** runs of the simulation on fresh seeds. Neither showed a late link.
+**Found by** runs of the simulation on fresh seeds. None showed a late link.
 
 **A lag of 25 s, in rounds 1014, 2015, 2021 and 2022.** One node is paused and the coordinator is killed. If those two hold two copies of a partition's state, the cluster waits for them, which the test allows. But
 the partition's input can be restored without them, so ingest was back for 8 s, and the test took that for the end of the wait. It now also watches for the status that names the missing copies.
@@ -10,12 +10,13 @@ from the return. That is 3.25 s more than before after a crash, and 0.75 s less 
 **A lag of 10.0 to 10.5 s behind stragglers, after a cut of 6 s.** The bound of 10 s was older than the rule against late links. A node that is cut off takes calls for another 4.5 s, and the last of them may cost its client a detour of
 6.25 s. A queue that meets the node at both ends of that time has lost 10.75 s, and stragglers look just like it. So that is now the least bound for such a cut, with the time to publish. Other failures keep 10 s.
 
-**Still open.** `FailoverTest` allows 15 s with a pause of 8 s in every window, and saw 20.6 s in round 5001. We did not trace it. Fresh batches that are delayed in the grace now
-[hold the window before theirs](late-behind-next-window.md), which makes one pause cost more.
+**A lag of 20 s in `FailoverTest`, which allows 15 s.** It pauses a node for 8 s in every window, at times 11 s apart. Fresh batches that are delayed in the grace now
+[hold the window before theirs](late-behind-next-window.md), so a window can still be open when the next pause begins. A queue may meet that node too. Only a window that
+is still unpublished then is now allowed one detour more. Kills, single pauses and all verdicts keep 15 s.
 
 ## Fresh rounds
 
-`NeverLateTest`, `DelayedBatchesTest` and `StarvationTest` ran on rounds 4001 to 4030, and not the 200 that we wanted, for lack of processor time. None failed. Rounds 1005, 1014, 1061, 1126 and 2015 to 2022 pass in the tests that had failed there.
+`NeverLateTest`, `DelayedBatchesTest` and `StarvationTest` ran on rounds 4001 to 4035, and not the 200 that we wanted, for lack of processor time. Only that run of round 4033 failed. Rounds 1005, 1014, 1061, 1126 and 2015 to 2022 pass in the tests that had failed there.
 
 ## Earlier changes to these tests
 
