@@ -38,6 +38,10 @@ class RestoredTokensIT {
                 RunningCluster.create(restored, 1, "--secure", "--for-backup", backup.toString())) {
             windlass(cluster, "restore", backup);
 
+            // The revocation is stored at once, and only a node's own list may lag.
+            assertThat(cluster.ask(0, node -> node.get("/v1/tokens")).text())
+                    .contains("first-ingest")
+                    .doesNotContain("first-read");
             RunningCluster.await("the token's refusal", () -> lookUp(cluster, revoked) == 401);
             assertThat(lookUp(cluster, firstToken(cluster, "admin"))).isEqualTo(200);
         }
