@@ -36,3 +36,15 @@ coordinator at every window. I built only the confirmation. It adds a round trip
 - With most disks slow, the busiest node is [sometimes excluded](finding-slow-nodes.md#what-to-measure).
 - A narrow link on the coordinator or the metadata's leader was not yet dealt with after 15 s, in 2 of 20 runs.
 - After two nodes of a full cluster have died and one has returned, a node's pages passed their capacity by up to 0.1%, in 2 of 250 runs. The pool lends more, so nothing failed.
+
+## The rounds that never ended
+
+Of 200 rounds at `3a9da7b`, 24 did not end, and nothing records why. I could not find the cause. One endless run would stop all later ones, since `LongLoopTest` waits until it has the JVM to
+itself. But round 1177, the first after the 176, ends on that code, and so do all 200 rounds of the likeliest loop, in `StaleOwnerTest`. The run may simply have been stopped, as it needs 28 core-hours.
+A script now fails after three simulated hours, so an endless one would name itself.
+
+## Limits that came back
+
+The heavy job has its long steps again. `BoundedCostTest` got back its peak of six restarts, which failed by chance in one of four rounds, so it compares both the peak and the mean of 43.
+`FailureHistoryTest` allows a crash 1 s plus the election that was drawn, and not the longest possible one. `BrokenLinksTest` could not go back to outlasting three cuts in a row: that takes 12.6 s, and a node that
+stalls on and off must be out within 10. The coordinator now has to outlast three cuts that are apart, and be gone after three in a row.

@@ -46,17 +46,18 @@ class BoundedCostTest {
         });
     }
 
-    /** One restart reads anything from half to nearly twice the mean, so the peak of a few says little. */
+    /** One restart reads anything from half to nearly twice the mean, so it takes many to compare peaks. */
     @Test
     void whatARestartReadsLevelsOffOver5000Windows() {
         s.run(() -> {
-            meanBytesReadInPeriod(0);
-            double early = meanBytesReadInPeriod(1);
-            meanBytesReadInPeriod(2);
-            meanBytesReadInPeriod(3);
-            double late = meanBytesReadInPeriod(4);
+            bytesReadInPeriod(0);
+            LongSummaryStatistics early = bytesReadInPeriod(1);
+            bytesReadInPeriod(2);
+            bytesReadInPeriod(3);
+            LongSummaryStatistics late = bytesReadInPeriod(4);
 
-            assertThat(late).isPositive().isLessThanOrEqualTo(early + early / 4);
+            assertThat(late.getAverage()).isPositive().isLessThanOrEqualTo(1.25 * early.getAverage());
+            assertThat(late.getMax()).isLessThanOrEqualTo(early.getMax() + early.getMax() / 4);
             s.clients.verify(100);
         });
     }
@@ -108,7 +109,7 @@ class BoundedCostTest {
         return peak;
     }
 
-    private double meanBytesReadInPeriod(int period) {
+    private LongSummaryStatistics bytesReadInPeriod(int period) {
         LongSummaryStatistics bytes = new LongSummaryStatistics();
         for (int window = period * WINDOWS_PER_PERIOD; window < (period + 1) * WINDOWS_PER_PERIOD; window++) {
             s.submit(window, 10);
@@ -117,7 +118,7 @@ class BoundedCostTest {
                 bytes.accept(bytesReadByARestart(window));
             }
         }
-        return bytes.getAverage();
+        return bytes;
     }
 
     /** Compares peaks, because snapshots and rolled ledgers make every cost a sawtooth. */
@@ -133,7 +134,7 @@ class BoundedCostTest {
             peaks.merge("metadata keys", (long) site.metadata().keys(), Math::max);
             peaks.merge("scratch bytes", s.cluster.scratchBytes(), Math::max);
             if (window % WINDOWS_BETWEEN_RESTARTS == 0) {
-                peaks.merge("bytes read by a restart", bytesReadByARestart(window), Math::max);
+                restartAll(window);
             }
         }
         return peaks;
