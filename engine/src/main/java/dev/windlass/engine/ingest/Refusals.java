@@ -87,10 +87,10 @@ final class Refusals {
         }
     }
 
-    /** Returns the first window that a batch was refused for, if that is known. */
+    /** Returns the first window that a refused batch, or the queue behind it, is known to be owed. */
     long windowOf(String key) {
         Refusal known = byKey.get(key);
-        return known == null ? NONE : known.window();
+        return known == null ? NONE : Math.min(known.window(), known.firstNotDue());
     }
 
     /** Forgets a batch, and tells whether it was expected. */

@@ -253,6 +253,26 @@ class ClientsPartTest {
         });
     }
 
+    /** The upload is mostly too short for any report to list it, and its records are too new to look like a queue. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 15})
+    void whatIsQueuedBehindABrokenUploadForTheNextWindowIsWaitedFor(int beforeDueMillis) {
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            Writer writer = s.clients.newSlowestWriter();
+            writer.uploadFor(40);
+            for (int turn = 0; turn < 12; turn++) {
+                long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+                s.world.sleep(end + 5_000 - beforeDueMillis - now());
+                writer.haveUploadsBreak(1);
+                submit(writer, end + 7_000);
+                s.world.sleep(200);
+                submit(writer, end - 1);
+            }
+        });
+    }
+
     /** The disks are short from before the window is due until 5 s after. */
     @Test
     void whatIsQueuedBehindAPushedBackBatchForTheNextWindowIsWaitedFor() {
