@@ -12,7 +12,7 @@ from the return. That is 3.25 s more than before after a crash, and 0.75 s less 
 
 **A lag of 20 s in `FailoverTest`, which allows 15 s.** It pauses a node for 8 s in every window, at times 11 s apart. Fresh batches that are delayed in the grace now
 [hold the window before theirs](late-behind-next-window.md), so a window can still be open when the next pause begins. A queue may meet that node too. Only a window that
-is still unpublished then is now allowed one detour more. Kills, single pauses and all verdicts keep 15 s.
+is still unpublished then, and still within its 15 s, is now allowed one detour more. Kills, single pauses and all verdicts keep 15 s.
 
 ## Fresh rounds
 

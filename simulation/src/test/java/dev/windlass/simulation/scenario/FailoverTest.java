@@ -137,7 +137,8 @@ class FailoverTest {
         s.clients.publish(window);
         // A queue that one pause has delayed may run into the next window's pause, and lose a detour there.
         long nextPauseFrom = settings.startOf(window + 2) - EARLIEST_BEFORE_END_MILLIS;
-        long detourMillis = pausedAt.stream().anyMatch(time -> time >= nextPauseFrom) ? Retries.DETOUR_MILLIS : 0;
+        boolean metNextPause = pausedAt.stream().anyMatch(time -> time >= nextPauseFrom && time < dueAt + LIMIT_MILLIS);
+        long detourMillis = metNextPause ? Retries.DETOUR_MILLIS : 0;
         worstLagMillis = Math.max(worstLagMillis, s.clients.watermark().now() - dueAt - detourMillis);
     }
 }
