@@ -27,7 +27,7 @@ import org.apache.kafka.common.KafkaException;
  * windlass 1 TIME LAST_TIME [KEY END_OFFSET]
  * </pre>
  *
- * <p>Ranges are {@code [EPOCH:FROM:LENGTH,]...} in base 36. A memo is the same line with slashes for spaces.
+ * <p>Ranges are {@code [EPOCH:FROM:LENGTH[:MARK],]...} in base 36. A memo is the same line with slashes for spaces.
  *
  * @param topicId tells the topic from others that have had its name
  */
@@ -74,7 +74,8 @@ record Commits(String topic, String topicId, String group, String clusterId) {
 
     private static String wordOf(List<Judged.Range> ranges) {
         return ranges.stream()
-                .map(range -> LongStream.of(range.epoch(), range.from(), range.length())
+                .map(range -> LongStream.of(range.epoch(), range.from(), range.length(), range.mark())
+                        .limit(range.mark() == Judged.Range.NO_MARK ? 3 : 4)
                         .mapToObj(number -> Long.toString(number, Character.MAX_RADIX))
                         .collect(joining(":", "", ",")))
                 .collect(joining());
@@ -86,7 +87,11 @@ record Commits(String topic, String topicId, String group, String clusterId) {
                 .map(range -> Arrays.stream(range.split(":", -1))
                         .mapToLong(number -> Long.parseLong(number, Character.MAX_RADIX))
                         .toArray())
-                .map(range -> new Judged.Range((int) range[0], range[1], range[1] + range[2]))
+                .map(range -> new Judged.Range(
+                        (int) range[0],
+                        range[1],
+                        range[1] + range[2],
+                        range.length > 3 ? (int) range[3] : Judged.Range.NO_MARK))
                 .toList();
     }
 

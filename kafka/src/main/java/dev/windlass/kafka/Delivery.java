@@ -47,6 +47,11 @@ record Delivery(
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Judgement(long[] shownTimes, long accepted, long links, List<Letter> letters) {
+        /** Tells whether the verdict is known to be on these very records. */
+        boolean isConfirmed() {
+            return letters.stream().noneMatch(letter -> letter.reason().equals(UNCONFIRMED));
+        }
+
         /** Returns the records that are certain to be in no window. */
         List<Judged.Range> rejected() {
             return letters.stream()

@@ -158,9 +158,8 @@ final class Feed {
 
     /** Moves on past the oldest batch, which has its verdict. */
     void settle(Delivery.Outcome outcome) {
-        bytes -= parcels.removeFirst().records().stream()
-                .mapToLong(Feed::bytesOf)
-                .sum();
+        List<ConsumerRecord<byte[], byte[]>> records = parcels.removeFirst().records();
+        bytes -= records.stream().mapToLong(Feed::bytesOf).sum();
         Delivery.Judgement judgement = outcome.judgement();
         if (outcome.posting().isOwed()) {
             owed.add(judgement.letters(), outcome.posting().attempt());
@@ -168,6 +167,7 @@ final class Feed {
         Times times = bookmark.times().after(judgement.shownTimes()).counting(judgement.links());
         bookmark = bookmark.settling(
                         times.withFirm(recentTimes.add(judgement.shownTimes()).orElse(times.firm())),
+                        Judged.Range.markOf(records),
                         judgement.rejected())
                 .owing(owed.debt());
         pack();

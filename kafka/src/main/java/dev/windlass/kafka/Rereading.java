@@ -1,8 +1,10 @@
 package dev.windlass.kafka;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -41,10 +43,22 @@ final class Rereading implements AutoCloseable {
 
     /** Hands over the records between two offsets, some at a time. */
     void read(long from, long until, Reader reader) throws InterruptedException {
+        readWhile(() -> true, from, until, reader);
+    }
+
+    /** Returns the first few records between two offsets, or none if the log has none there. */
+    List<ConsumerRecord<byte[], byte[]>> head(long from, long until) throws InterruptedException {
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        readWhile(records::isEmpty, from, Math.min(until, logEnd()), records::addAll);
+        return records;
+    }
+
+    private void readWhile(BooleanSupplier wantsMore, long from, long until, Reader reader)
+            throws InterruptedException {
         consumer.seek(partition, from);
         long fetchedAtNanos = System.nanoTime();
         try {
-            while (consumer.position(partition) < until) {
+            while (wantsMore.getAsBoolean() && consumer.position(partition) < until) {
                 ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
                 reader.read(records.records(partition).stream()
                         .filter(record -> record.offset() < until)

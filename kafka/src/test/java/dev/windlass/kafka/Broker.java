@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
+import java.util.stream.Stream;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
@@ -94,6 +95,27 @@ final class Broker implements AutoCloseable {
         }
         Files.delete(logs.resolve(".kafka_cleanshutdown"));
         Files.delete(logs.resolve("recovery-point-offset-checkpoint"));
+        start();
+    }
+
+    /** Restarts the broker, and copies all its files meanwhile. */
+    void backUp() throws IOException {
+        stop();
+        Path logs = folder.resolve("logs");
+        Utils.delete(folder.resolve("backup").toFile());
+        try (Stream<Path> files = Files.walk(logs)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, folder.resolve("backup").resolve(logs.relativize(file)));
+            }
+        }
+        start();
+    }
+
+    /** Restarts the broker from the copy that {@link #backUp} has made. */
+    void restore() throws IOException {
+        stop();
+        Utils.delete(folder.resolve("logs").toFile());
+        Files.move(folder.resolve("backup"), folder.resolve("logs"));
         start();
     }
 

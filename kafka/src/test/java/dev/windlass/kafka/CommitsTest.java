@@ -22,7 +22,7 @@ class CommitsTest {
         Bookmark bookmark = Bookmark.at(3)
                 .intendingUntil(new Position(5, 1))
                 .intendingUntil(new Position(8, 1))
-                .settling(new Times(6, 7, 8, 9, 10, 11), List.of(new Judged.Range(1, 3, 4)))
+                .settling(new Times(6, 7, 8, 9, 10, 11), 77, List.of(new Judged.Range(1, 3, 4)))
                 .in(new LeaderLog(2, new Position(5, 1), List.of(new Position(5, 1), new Position(9, 2))))
                 .movedTo(new Position(6, 2))
                 .intendingUntil(new Position(9, 2))
@@ -50,13 +50,15 @@ class CommitsTest {
                 .toList();
         List<Judged.Range> ranges =
                 Collections.nCopies(Judged.MAX_RANGES, new Judged.Range(epoch, offset, offset + far));
+        List<Judged.Range> marked =
+                Collections.nCopies(Judged.MAX_RANGES, new Judged.Range(epoch, offset, offset + far, 60_000_000));
         Bookmark largest = new Bookmark(
                 progress,
                 new Debt(offset, offset + 2 * far * spans.size(), new Debt.Pages(CLUSTER, offset, offset), spans),
                 Times.NONE,
                 batches,
                 batches,
-                new Judged(100_000_000_000L, ranges, ranges));
+                new Judged(100_000_000_000L, marked, ranges));
 
         assertThat(new Commits("links", Uuid.randomUuid().toString(), "group", CLUSTER)
                         .write(largest)

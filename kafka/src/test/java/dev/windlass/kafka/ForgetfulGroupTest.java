@@ -67,6 +67,57 @@ class ForgetfulGroupTest extends SourceFixture {
     }
 
     @Test
+    void newRecordsCountInARestoredKafkaThatIsShorterThanBefore() throws Exception {
+        restoreKafkaAndWrite(3);
+
+        readUpTo(13);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(23));
+    }
+
+    @Test
+    void newRecordsCountInARestoredKafkaThatIsLongerThanBeforeAndReadFromItsStart() throws Exception {
+        restoreKafkaAndWrite(15);
+        commit(0, "");
+
+        readUpTo(25);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(35));
+    }
+
+    /** The new records get the epoch and the offsets of records 10 and later, which the cluster has had. */
+    private void restoreKafkaAndWrite(int newRecords) throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        broker.backUp();
+        produce(0, 10, 15, 0);
+        readUpTo(15);
+        produce(0, 15, 20, 0);
+        readUpTo(20);
+
+        cluster.answersReusedKeys = true;
+        producer.close();
+        broker.restore();
+        createProducer();
+        produce(0, 20, 20 + newRecords, 0);
+    }
+
+    @Test
+    void linksCountOnceAfterAResetIntoALogThatHasLostItsEnd() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        produce(0, 10, 20, 0);
+        readUpTo(20);
+
+        broker.truncate(topic, 10);
+        produce(0, 20, 25, 0);
+        commit(0, "");
+        readUpTo(15);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(25));
+    }
+
+    @Test
     void aResetBringsInTheRecordsThatWereSkippedOrRejected() throws Exception {
         produce(0, 0, 2, 0);
         from = OffsetSpec.latest();
