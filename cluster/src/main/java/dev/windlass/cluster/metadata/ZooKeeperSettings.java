@@ -2,6 +2,7 @@ package dev.windlass.cluster.metadata;
 
 import java.time.Duration;
 import java.util.Map;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /** How the embedded servers differ from ZooKeeper's defaults. */
@@ -52,6 +53,8 @@ final class ZooKeeperSettings {
         peer.setSyncLimit(silenceMillis(patience) / TICK_MILLIS);
         peer.setInitLimit((int) (patience.millisForOthers(JOIN) / TICK_MILLIS) + znodes / ZNODES_PER_JOIN_TICK);
         peer.setConnectToLearnerMasterLimit((int) (patience.millisForOthers(CONNECT) / TICK_MILLIS));
+        // A voter that has failed to connect is back in the election, which cannot end while the leader waits for it.
+        Leader.setMaxTimeToWaitForEpoch((int) patience.millisForOthers(CONNECT));
     }
 
     static int silenceMillis(Patience patience) {
