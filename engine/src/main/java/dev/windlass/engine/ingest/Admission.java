@@ -102,7 +102,9 @@ public final class Admission {
 
     /** Returns the last window whose input may take more of the heap. That of later ones has to wait in scratch space. */
     long lastWindowInHeap() {
-        return sum(log -> log.backlog().heapBytes()) <= (NEXT_WINDOW_ROOMS + 1) * roomBytes()
+        // Without passes the next window needs all of its room at once, so later ones may not borrow from it.
+        int rooms = node.catalog().job().isIncremental() ? NEXT_WINDOW_ROOMS + 1 : 1;
+        return sum(log -> log.backlog().heapBytes()) <= rooms * roomBytes()
                 ? Long.MAX_VALUE
                 : node.view().progress().firstOpen();
     }
@@ -158,7 +160,7 @@ public final class Admission {
         if (next
                 && (passesLeft
                         || parts.getFirst().firstWindow() > firstOpen
-                        || (taken <= (NEXT_WINDOW_ROOMS + 1) * room
+                        || (sum(InputLog::heapTaken) <= (NEXT_WINDOW_ROOMS + 1) * room
                                 && sum(log -> log.backlog().bytes(firstOpen)) <= NEXT_WINDOW_ROOMS * room))) {
             return;
         }

@@ -255,6 +255,10 @@ public final class InputLog implements AutoCloseable {
         return Math.max(backlog.bytes(), backlog.heapBytes()) + inFlightBytes;
     }
 
+    long heapTaken() {
+        return backlog.heapBytes() + inFlightBytes;
+    }
+
     long decisionBytes() {
         return decisions.recentBytes();
     }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a node holds of input before it runs, besides its backlog, has bounds too. */
@@ -30,6 +33,27 @@ class WaitingInputTest {
             });
             assertThat(s.clients.status().backlogBytes()).isGreaterThan(s.memoryBytes);
 
+            s.clients.publish(1);
+            s.clients.verify(2);
+        });
+    }
+
+    @Test
+    void laterInputLeavesAJobWithoutPassesTheRoomOfItsOpenWindow() {
+        Scenario s = new Scenario(1);
+        s.nodes = 1;
+        s.partitions = 1;
+        s.memoryBytes = 1 << 20;
+        s.workload = new Sums(40, 1, 2, false);
+        s.run(() -> {
+            s.clients.writer().sayHolding(0L);
+            s.clients.expect(
+                    "send what window 0 waits for",
+                    () -> IntStream.range(0, 100).forEach(_ -> s.submit(1, 500)));
+
+            s.clients.expect("send window 0", () -> IntStream.range(0, 15).forEach(_ -> s.submit(0, 500)));
+
+            assertThat(s.cluster.memory(0).reservedBytes(Use.INPUT)).isLessThan(s.memoryBytes / 3);
             s.clients.publish(1);
             s.clients.verify(2);
         });
