@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Manages a secured cluster's tokens. Each call needs the role {@code admin}. */
 public final class Tokens {
+    /** By then a revocation holds on every node. */
+    private static final Duration LONGEST_REVOCATION = Duration.ofSeconds(30);
+
     private record Listing(List<Token> tokens) {}
 
     private record Creation(String token) {}
@@ -39,9 +42,19 @@ public final class Tokens {
         return transport.json(call, Creation.class).token();
     }
 
-    /** Returns how long some node may still accept the token. An unknown or revoked name is a 404. */
+    /** Returns how long some node may still accept the token. A name that was unknown or revoked before this call is a 404. */
     public Duration revoke(String name) {
+        // A retry finds no token if an attempt whose reply was lost has revoked it. Only this tells that from a wrong
+        // name.
+        boolean existed = list().stream().anyMatch(token -> token.name().equals(name));
         Call call = Call.postJson("/v1/tokens/" + Call.escape(name) + "/revoke", Map.of());
-        return Duration.ofMillis(transport.json(call, Revocation.class).holdsEverywhereInMs());
+        try {
+            return Duration.ofMillis(transport.json(call, Revocation.class).holdsEverywhereInMs());
+        } catch (WindlassException e) {
+            if (existed && e.status() == 404) {
+                return LONGEST_REVOCATION;
+            }
+            throw e;
+        }
     }
 }
