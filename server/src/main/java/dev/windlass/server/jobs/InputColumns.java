@@ -73,7 +73,8 @@ public final class InputColumns {
             if (text == null) {
                 throw new IllegalArgumentException(column.name() + " is missing");
             }
-            column.parse(column.isText() ? text : text.strip(), out, field);
+            boolean isOneChar = column.type() == char.class && text.length() == 1;
+            column.parse(column.isText() || isOneChar ? text : text.strip(), out, field);
         });
     }
 
