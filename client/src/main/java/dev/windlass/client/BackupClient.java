@@ -33,7 +33,7 @@ public final class BackupClient {
                 .with("position", position));
     }
 
-    /** Returns one of the lists that a description names under {@code saved_watchlists}. */
+    /** Returns one of the lists that a description names under {@code saved_watchlists}. One that has been deleted since is a 404. */
     public byte[] watchlist(String name) {
         return transport.bytes(Call.get("/v1/backup/watchlists/" + Call.escape(name)));
     }

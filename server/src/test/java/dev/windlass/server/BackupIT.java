@@ -181,6 +181,7 @@ class BackupIT {
                             .text());
             lists = first.get(0, "/v1/watchlists").text();
             windlass(first, "backup", backup()).output();
+            first.get(0, "/v1/backup/watchlists/deleted").problem(404, "Leave it out");
         }
 
         try (RunningCluster second = createSmall("second", "--for-backup", backup().toString())) {

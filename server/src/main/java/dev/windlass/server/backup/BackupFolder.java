@@ -7,7 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
@@ -27,7 +31,10 @@ public record BackupFolder(Path root) {
 
     /** Writes a backup into a folder that is new or empty, and returns once it is durable. */
     public void write(
-            Description description, Source source, Function<String, byte[]> watchlists, Partitions partitions)
+            Description description,
+            Source source,
+            Function<String, Optional<byte[]>> watchlists,
+            Partitions partitions)
             throws IOException, InterruptedException {
         if (!Files.exists(root)) {
             DurableFiles.createDirectories(root);
@@ -35,15 +42,13 @@ public record BackupFolder(Path root) {
         } else if (!Files.isDirectory(root) || !DurableFiles.list(root).isEmpty()) {
             throw new CommandFailure(root + " is not an empty folder, and a backup never overwrites anything");
         }
-        byte[] json = description.toJson();
-        Files.write(root.resolve(DESCRIPTION), json, StandardOpenOption.CREATE_NEW);
+        Files.write(root.resolve(DESCRIPTION), description.toJson(), StandardOpenOption.CREATE_NEW);
         SortedMap<String, String> sums = new ConcurrentSkipListMap<>();
+        byte[] json = description
+                .withSavedWatchlists(writeWatchlists(description, watchlists, partitions, sums))
+                .toJson();
+        Files.write(root.resolve(DESCRIPTION), json);
         sums.put(DESCRIPTION, Checksums.of(json));
-        partitions.forEachWatchlist(description, list -> {
-            byte[] saved = watchlists.apply(description.savedWatchlists().get(list));
-            Files.write(root.resolve(nameOfWatchlist(list)), saved, StandardOpenOption.CREATE_NEW);
-            sums.put(nameOfWatchlist(list), Checksums.of(saved));
-        });
         partitions.forEach(description, partition -> {
             PageFile file = pages(partition);
             sums.put(nameOf(partition), file.write(position -> source.page(partition, position)));
@@ -52,6 +57,32 @@ public record BackupFolder(Path root) {
         });
         DurableFiles.syncTree(root);
         DurableFiles.replace(root.resolve(CHECKSUMS), new Checksums(sums).toText());
+    }
+
+    /** Returns the names of the lists that are still there. Their files are numbered without gaps. */
+    private List<String> writeWatchlists(
+            Description description,
+            Function<String, Optional<byte[]>> watchlists,
+            Partitions partitions,
+            Map<String, String> sums)
+            throws IOException, InterruptedException {
+        List<String> names = description.savedWatchlists();
+        SortedMap<Integer, String> fetched = new ConcurrentSkipListMap<>();
+        partitions.forEachWatchlist(description, list -> {
+            Optional<byte[]> saved = watchlists.apply(names.get(list));
+            if (saved.isPresent()) {
+                Files.write(root.resolve(nameOfWatchlist(list)), saved.get(), StandardOpenOption.CREATE_NEW);
+                fetched.put(list, Checksums.of(saved.get()));
+            }
+        });
+        List<String> kept = new ArrayList<>();
+        for (Map.Entry<Integer, String> list : fetched.entrySet()) {
+            String file = nameOfWatchlist(kept.size());
+            Files.move(root.resolve(nameOfWatchlist(list.getKey())), root.resolve(file));
+            sums.put(file, list.getValue());
+            kept.add(names.get(list.getKey()));
+        }
+        return kept;
     }
 
     /** Reads the description alone. */

@@ -25,7 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param format the version of the whole backup
  * @param watchlists as many as fit in 900,000 bytes and 50,000 accounts
  * @param savedWatchlists the names of the others, each of which has a file
- * @param columns none for a job without records, and before format 4
+ * @param columns all that the cluster's jobs have had. None for a job without records, and before format 4
  * @param revokedTokens the hashes of revoked first tokens. In any format it may be missing, and 0.3.0 passes over it
  */
 public record Description(
@@ -110,6 +110,23 @@ public record Description(
             tree.remove(REVOKED);
         }
         return tree;
+    }
+
+    Description withSavedWatchlists(List<String> names) {
+        return new Description(
+                format,
+                job,
+                parameters,
+                graceMillis,
+                shape,
+                commit,
+                denyList,
+                denyPrefixes,
+                watchlists,
+                watchlistOwners,
+                names,
+                columns,
+                revokedTokens);
     }
 
     public Head head() {

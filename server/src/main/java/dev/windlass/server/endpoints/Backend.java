@@ -19,6 +19,7 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.lists.Attempts;
+import dev.windlass.server.lists.ColumnHistory;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.security.Revocations;
 import dev.windlass.server.text.Numbers;
@@ -138,6 +139,10 @@ public final class Backend {
     /** Unlike the other services, these are there for every job. */
     Revocations revocations() {
         return onceStarted(services).revocations();
+    }
+
+    ColumnHistory columns() {
+        return onceStarted(services).columns();
     }
 
     private static <T> T onceStarted(@Nullable T part) {

@@ -46,7 +46,7 @@ record BackupParts(Backend backend) {
         WatchlistIndex watchlists =
                 hasLists ? backend.services().watchlists().withListsInside(call.room()::expect) : WatchlistIndex.EMPTY;
         DenyList.Entries denied = hasLists ? backend.services().denyList().entries() : DenyList.Entries.NONE;
-        List<ColumnPlaces.Place> columns = ColumnPlaces.of(backend.plan()).places();
+        List<ColumnPlaces.Place> columns = backend.columns().read().places();
         Description description = new Description(
                 columns.isEmpty() ? Description.FORMAT_WITHOUT_COLUMNS : Description.FORMAT,
                 backend.job().name(),
@@ -83,7 +83,11 @@ record BackupParts(Backend backend) {
 
     void watchlist(Call call, Reply reply) throws IOException {
         String name = call.argument(Watchlists::checkName);
-        byte[] saved = backend.services().watchlists().save(name, call.room()::expect);
+        byte[] saved = backend.services()
+                .watchlists()
+                .save(name, call.room()::expect)
+                .orElseThrow(() -> new Problem(
+                        404, "No watchlist is named " + name + ". Leave it out of the backup's description"));
         reply.stream("application/octet-stream").write(saved);
     }
 
@@ -99,6 +103,7 @@ record BackupParts(Backend backend) {
         backend.revocations().requireSpared(call.user(), description.revokedTokens());
         backend.backups().beginRestore(backupId(call), description.head());
         backend.revocations().restore(description.revokedTokens());
+        backend.columns().restore(new ColumnPlaces(description.columns()));
         if (!description.watchlists().isEmpty()) {
             backend.services().watchlists().restore(watchlists, () -> restoredWindow(call));
         }

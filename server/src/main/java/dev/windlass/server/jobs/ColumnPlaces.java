@@ -108,8 +108,13 @@ public record ColumnPlaces(List<Place> places) {
                 }
             }
         }
-        return new ColumnPlaces(
-                Stream.concat(places.stream(), later.places.stream()).distinct().toList());
+        return and(later);
+    }
+
+    public ColumnPlaces and(ColumnPlaces others) {
+        return new ColumnPlaces(Stream.concat(places.stream(), others.places.stream())
+                .distinct()
+                .toList());
     }
 
     private static List<String> constantsOf(Column column) {

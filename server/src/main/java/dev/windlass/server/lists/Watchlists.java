@@ -179,9 +179,9 @@ public final class Watchlists {
         return all;
     }
 
-    /** Returns a list as a backup's file holds it. One that has been deleted since the backup began is empty. */
-    public byte[] save(String name, LongConsumer room) {
-        return SAVED.encode(read(name, room).orElse(new Watchlist(name, null, WatchedAccounts.NONE)));
+    /** Returns a list as a backup's file holds it, unless it has been deleted since the backup began. */
+    public Optional<byte[]> save(String name, LongConsumer room) {
+        return read(name, room).map(SAVED::encode);
     }
 
     /**

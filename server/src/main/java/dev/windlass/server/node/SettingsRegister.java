@@ -3,9 +3,9 @@ package dev.windlass.server.node;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.platform.Metadata;
-import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.jobs.ColumnPlaces;
+import dev.windlass.server.lists.ColumnHistory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -21,9 +21,6 @@ final class SettingsRegister {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsRegister.class);
     private static final String KEY = "server.settings";
     private static final String VOTER_KEY = "server.settings-of-voter-";
-    private static final String COLUMNS_KEY = "server.columns";
-    private static final StoredFormat<ColumnPlaces> COLUMNS =
-            new StoredFormat<>("record of the job's columns", ColumnPlaces.class, "ColumnPlaces");
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
     private SettingsRegister() {}
@@ -86,13 +83,14 @@ final class SettingsRegister {
             return;
         }
         var _ = insist(() -> {
-            Optional<Metadata.Versioned> stored = metadata.read(COLUMNS_KEY).get();
-            ColumnPlaces known =
-                    stored.map(found -> COLUMNS.decode(found.value())).orElse(ColumnPlaces.NONE);
+            Optional<Metadata.Versioned> stored =
+                    metadata.read(ColumnHistory.KEY).get();
+            ColumnPlaces known = stored.map(found -> ColumnHistory.FORMAT.decode(found.value()))
+                    .orElse(ColumnPlaces.NONE);
             ColumnPlaces all = CommandFailure.onBadInput(() -> known.followedBy(ours));
             int version = stored.map(Metadata.Versioned::version).orElse(Metadata.ABSENT);
             boolean isStored = all.equals(known)
-                    || metadata.compareAndSet(COLUMNS_KEY, version, COLUMNS.encode(all))
+                    || metadata.compareAndSet(ColumnHistory.KEY, version, ColumnHistory.FORMAT.encode(all))
                             .get();
             return isStored ? Optional.of(all) : Optional.empty();
         });

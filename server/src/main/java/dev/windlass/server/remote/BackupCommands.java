@@ -2,6 +2,7 @@ package dev.windlass.server.remote;
 
 import dev.windlass.client.BackupClient;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.backup.BackupFolder;
 import dev.windlass.server.backup.Description;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,9 +78,20 @@ public final class BackupCommands {
                     .write(
                             description,
                             (partition, position) -> cluster.page(description.window(), partition, position),
-                            cluster::watchlist,
+                            name -> unlessDeleted(cluster, name),
                             partitions(nodes, "Copied"));
             System.out.println("Backed up window " + description.window() + " to " + folder);
+        }
+
+        private static Optional<byte[]> unlessDeleted(BackupClient cluster, String watchlist) {
+            try {
+                return Optional.of(cluster.watchlist(watchlist));
+            } catch (WindlassException e) {
+                if (e.status() != 404) {
+                    throw e;
+                }
+                return Optional.empty();
+            }
         }
     }
 

@@ -21,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,7 +50,7 @@ class BackupFolderTest {
     @BeforeEach
     void write(@TempDir Path directory) throws Exception {
         folder = new BackupFolder(directory.resolve("backup"));
-        folder.write(DESCRIPTION, BackupFolderTest::page, name -> name.getBytes(UTF_8), PARTITIONS);
+        folder.write(DESCRIPTION, BackupFolderTest::page, BackupFolderTest::watchlist, PARTITIONS);
     }
 
     @Test
@@ -103,12 +104,25 @@ class BackupFolderTest {
             }
             return page(partition, position);
         };
-        assertThatThrownBy(() -> folder.write(DESCRIPTION, failing, name -> name.getBytes(UTF_8), PARTITIONS))
+        assertThatThrownBy(() -> folder.write(DESCRIPTION, failing, BackupFolderTest::watchlist, PARTITIONS))
                 .hasMessageContaining("no longer kept");
         assertThat(verify().err()).contains("was never finished");
         assertThatThrownBy(() ->
-                        folder.write(DESCRIPTION, BackupFolderTest::page, name -> name.getBytes(UTF_8), PARTITIONS))
+                        folder.write(DESCRIPTION, BackupFolderTest::page, BackupFolderTest::watchlist, PARTITIONS))
                 .hasMessageContaining("never overwrites");
+    }
+
+    @Test
+    void aWatchlistThatIsDeletedMeanwhileIsLeftOut() throws Exception {
+        folder = new BackupFolder(folder.root().resolveSibling("fewer"));
+        Description begun = DESCRIPTION.withSavedWatchlists(List.of("first", "deleted", "last"));
+
+        folder.write(begun, BackupFolderTest::page, BackupFolderTest::watchlist, PARTITIONS);
+
+        assertThat(folder.verify(PARTITIONS).description().savedWatchlists()).containsExactly("first", "last");
+        assertThat(folder.watchlist(0)).asString(UTF_8).isEqualTo("first");
+        assertThat(folder.watchlist(1)).asString(UTF_8).isEqualTo("last");
+        assertThat(folder.root().resolve("watchlist-0002.bin")).doesNotExist();
     }
 
     @Test
@@ -131,5 +145,9 @@ class BackupFolderTest {
         rows.add(position);
         var changes = new WindowChanges(9, List.of(), List.of(new WindowChanges.ArchiveChanges("log", rows)));
         return new Page(9, partition, position, position + 1 == PAGES ? Page.END : position + 1, changes).encode();
+    }
+
+    private static Optional<byte[]> watchlist(String name) {
+        return name.equals("deleted") ? Optional.empty() : Optional.of(name.getBytes(UTF_8));
     }
 }

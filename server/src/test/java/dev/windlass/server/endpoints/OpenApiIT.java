@@ -94,6 +94,11 @@ class OpenApiIT {
                     if (operation.pattern.startsWith("/v1/stores")) {
                         otherJob.publish(0);
                     }
+                    if (operation.pattern.startsWith("/v1/backup/watchlists")) {
+                        // An earlier example has deleted the list.
+                        cluster.ask(0, node -> node.post("/v1/watchlists/case-17/add", "{\"accounts\": [7]}"))
+                                .text();
+                    }
                     // These examples name nodes that a lone one does not have. Their 200 is that of the list.
                     boolean refused = operation.pattern.startsWith("/v1/nodes/") && operation.spec.has("requestBody");
                     check(

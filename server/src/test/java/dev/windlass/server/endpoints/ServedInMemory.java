@@ -11,6 +11,7 @@ import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.lists.Attempts;
+import dev.windlass.server.lists.ColumnHistory;
 import dev.windlass.server.lists.DeniedCounts;
 import dev.windlass.server.lists.DenyList;
 import dev.windlass.server.lists.Watchlists;
@@ -83,6 +84,7 @@ abstract class ServedInMemory {
                 new DeniedCounts(metadata, denyList, () -> 1),
                 new Watchlists(metadata, new MemoryLedgers()),
                 new Revocations(metadata),
+                new ColumnHistory(metadata),
                 new MemoryScratch()));
         backend.attach(new Attempts(metadata));
         engine = new MemoryEngine(SETTINGS, JobPlan.of(job, Map.of()));

@@ -111,6 +111,29 @@ class FaultyJobIT {
     }
 
     @Test
+    void aColumnsFormerNameOutlastsABackupAndItsRestore() throws IOException {
+        Path backup = directory.resolve("backup");
+        RunningCluster cluster = create();
+        try (cluster) {
+            TutorialIT.send(cluster, "first", Caller.CSV, HEADER + "0,al,1");
+            cluster.publish(0);
+        }
+        try (RunningCluster renamed = cluster.resume("--param", "range=renamed")) {
+            Launch.start(directory, "backup", backup, "--url", "http://127.0.0.1:" + renamed.port())
+                    .output();
+        }
+
+        Path other = Files.createDirectory(directory.resolve("other"));
+        try (RunningCluster restored =
+                RunningCluster.create(other, 1, "--for-backup", backup.toString(), "--jar", jar.toString())) {
+            Launch.start(directory, "restore", backup, "--url", "http://127.0.0.1:" + restored.port())
+                    .output();
+
+            assertThat(restored.get(0, "/v1/backup").text()).contains("value.top", "value.high");
+        }
+    }
+
+    @Test
     void oneNodeThatRefusesToStartStopsTheCommand() throws IOException {
         Files.createFile(Files.createDirectory(directory.resolve("data")).resolve("node-1"));
 

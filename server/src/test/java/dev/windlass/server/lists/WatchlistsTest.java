@@ -145,7 +145,7 @@ class WatchlistsTest {
     @Test
     void aSavedListComesBackWithItsOwnerAndFirstWindowsAndNothingElseDoes() {
         watchlists.add(ANN, "anns", ids(1), 5, ROOM);
-        byte[] saved = watchlists.save("anns", ROOM);
+        byte[] saved = watchlists.save("anns", ROOM).orElseThrow();
         watchlists.delete(ANN, "anns");
 
         assertThatIllegalArgumentException()
@@ -157,9 +157,17 @@ class WatchlistsTest {
     }
 
     @Test
+    void aListThatIsDeletedDuringABackupIsNotSaved() {
+        watchlists.add(ANN, "anns", ids(1), 5, ROOM);
+        elsewhere.delete(ANN, "anns");
+
+        assertThat(watchlists.save("anns", ROOM)).isEmpty();
+    }
+
+    @Test
     void aRestoredAccountIsWatchedFromTheWindowAfterTheBackupsAtTheLatest() {
         watchlists.add(ANN, "anns", ids(1), 100, ROOM);
-        watchlists.restore(watchlists.save("anns", ROOM), () -> 4, ROOM);
+        watchlists.restore(watchlists.save("anns", ROOM).orElseThrow(), () -> 4, ROOM);
         Inline inline = new Inline("inline", List.of(new Watched("1", 100)));
         watchlists.restore(new WatchlistIndex(List.of(inline), List.of(), List.of(), 0), () -> 4);
 
