@@ -12,10 +12,4 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Memory and jobs
 
-- A standby unpacks a large record beside its node's own loop, under no guard. With few partitions that might end a node whose loop nearly fills the heap.
 - Not tried on real nodes after the fixes: saved loops of 0.3.0, and windows of several passes under kills.
-
-## Clients
-
-- A reader that resumes a stream across a restore is told only if it names the cluster, which a browser's `EventSource` cannot.
-- For jobs without passes, later input in scratch files counts against the room that is kept for the open window.

@@ -132,7 +132,7 @@ public final class KafkaSource {
                 LogProbe probe = new LogProbe(settings, topics, commits);
                 DeadLetters deadLetters = new DeadLetters(settings)) {
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster());
-            Repayment repayment = new Repayment(settings, parser, deadLetters);
+            Repayment repayment = new Repayment(settings, parser, deadLetters, topics, LOG);
             IntFunction<Memos> memos = partition -> new Memos(client, commits, partition);
             BiFunction<Integer, Bookmark, Delivery> deliveries = (partition, bookmark) -> new Delivery(
                     client,

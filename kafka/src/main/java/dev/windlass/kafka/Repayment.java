@@ -9,23 +9,24 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes the letters of a {@link Debt}. It reads their records again, so that an outage of any length takes no memory. */
-record Repayment(SourceSettings settings, LinkParser parser, DeadLetters deadLetters) {
-    private static final Logger LOG = LoggerFactory.getLogger(Repayment.class);
-
+record Repayment(SourceSettings settings, LinkParser parser, DeadLetters deadLetters, Topics topics, Logger logger) {
     /** The debt's offsets are those of the log of the leader with the given epoch. It has no pages. */
     Future<?> start(TopicPartition partition, int leaderEpoch, Debt debt) {
         return deadLetters.inBackground(() -> {
             Deque<Span> rejected = new ArrayDeque<>(debt.rejected());
             try (Rereading log = new Rereading(settings, partition)) {
-                log.read(firstKept(log, partition, debt), debt.until(), records -> {
+                long from = firstKept(log, partition, debt);
+                AtomicLong missing = new AtomicLong(debt.until() - from);
+                log.read(from, debt.until(), records -> {
+                    missing.addAndGet(-records.size());
                     if (records.stream()
                             .anyMatch(record -> Position.after(record).epoch() > leaderEpoch)) {
                         throw new LeaderNotAvailableException("The log of " + partition + " is changing");
@@ -34,15 +35,24 @@ record Repayment(SourceSettings settings, LinkParser parser, DeadLetters deadLet
                     records.forEach(record -> letterFor(record, rejected).ifPresent(letters::add));
                     deadLetters.write(letters);
                 });
+                // Transactions leave gaps too.
+                if (missing.get() > 0 && topics.isCompacted()) {
+                    logger.warn(
+                            "Compaction may have removed {} of offsets {} to {} of {} before the rejected ones among them had their dead letters",
+                            missing.get(),
+                            from,
+                            debt.until() - 1,
+                            partition);
+                }
             }
             return null;
         });
     }
 
-    private static long firstKept(Rereading log, TopicPartition partition, Debt debt) {
+    private long firstKept(Rereading log, TopicPartition partition, Debt debt) {
         long start = log.logStart();
         if (start > debt.from()) {
-            LOG.warn(
+            logger.warn(
                     "Kafka deleted offsets {} to {} of {} before the rejected ones among them had their dead letters",
                     debt.from(),
                     Math.min(start, debt.until()) - 1,

@@ -78,18 +78,22 @@ final class Topics implements AutoCloseable {
 
     /** Compaction leaves the same gaps in offsets as transactions do, so a reader cannot tell what it has missed. */
     private void warnIfCompacted() throws InterruptedException {
+        if (isCompacted()) {
+            LOG.warn(
+                    "Topic '{}' is compacted, so Kafka may remove links before they are read. Use cleanup.policy=delete",
+                    settings.topic());
+        }
+    }
+
+    boolean isCompacted() throws InterruptedException {
         try {
             ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
-            if (admin.describeConfigs(List.of(topic)).all().get().values().stream()
+            return admin.describeConfigs(List.of(topic)).all().get().values().stream()
                     .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
-                    .anyMatch(
-                            policy -> policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))) {
-                LOG.warn(
-                        "Topic '{}' is compacted, so Kafka may remove links before they are read. Use cleanup.policy=delete",
-                        settings.topic());
-            }
+                    .anyMatch(policy -> policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT));
         } catch (ExecutionException _) {
             // The source needs no right to read a topic's settings.
+            return false;
         }
     }
 

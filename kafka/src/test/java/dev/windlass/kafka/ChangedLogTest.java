@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.client.Batch;
 import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.knownbugs.KnownBug;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -20,6 +23,11 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.slf4j.Logger;
+import org.slf4j.event.EventRecordingLogger;
+import org.slf4j.event.SubstituteLoggingEvent;
+import org.slf4j.helpers.MessageFormatter;
+import org.slf4j.helpers.SubstituteLogger;
 
 /** Kafka loses, replaces or deletes records. Each that it still has is accepted, dead-lettered or named in a stop. */
 class ChangedLogTest extends SourceFixture {
@@ -128,6 +136,46 @@ class ChangedLogTest extends SourceFixture {
 
         assertThat(deadLetters(1)).startsWith(unconfirmed(2, 2));
         assertThat(cluster.accepted()).startsWith("0", "1", "2").containsOnlyOnce("2");
+    }
+
+    @Test
+    void whatCompactionTookOfOwedLettersIsLogged() throws Exception {
+        assertThat(repayThreeLettersOfWhichCompactionLeavesTheLast())
+                .singleElement()
+                .asString()
+                .contains("removed 2 of offsets 0 to 2 of " + topic + "-0");
+        assertThat(deadLetters(1)).containsExactly("invalid " + topic + "/0/2 not json");
+    }
+
+    @Test
+    @KnownBug(fails = "the origin of the first letter")
+    void anOwedLetterIsWrittenThoughCompactionHasRemovedItsRecord() throws Exception {
+        repayThreeLettersOfWhichCompactionLeavesTheLast();
+
+        assertThat(header(letters(1).getFirst(), "origin"))
+                .as("the origin of the first letter")
+                .isEqualTo(topic + "/0/0");
+    }
+
+    /** Returns what was logged. */
+    private List<String> repayThreeLettersOfWhichCompactionLeavesTheLast() throws Exception {
+        for (int record = 0; record < 3; record++) {
+            producer.send(new ProducerRecord<>(topic, 0, "key", "not json")).get();
+        }
+        compactUntilTheFirstRecordIsAt(2);
+        Queue<SubstituteLoggingEvent> events = new ArrayDeque<>();
+        Logger log = new EventRecordingLogger(new SubstituteLogger("test", events, false), events);
+        SourceSettings settings = settings(NEVER, NEVER);
+        try (Topics topics = new Topics(settings);
+                DeadLetters deadLetters = new DeadLetters(settings)) {
+            var _ = topics.prepare(cluster.id);
+            new Repayment(settings, SourceFixture::parse, deadLetters, topics, log)
+                    .start(new TopicPartition(topic, 0), Integer.MAX_VALUE, new Debt(0, 3, List.of()))
+                    .get();
+        }
+        return events.stream()
+                .map(event -> MessageFormatter.basicArrayFormat(event.getMessage(), event.getArgumentArray()))
+                .toList();
     }
 
     /** A truncation has this effect under a commit with no epochs. */
