@@ -17,4 +17,5 @@ unrelated breaks take every window to the bound.
 
 **Tests.** `ClientsPartTest.aBodyThatBreaksOff…` and `aRetryMayArriveForAsLongAsItKeepsComing`; `UploadsTest.aBodyThatBreaksOffIsExpectedBack`.
 
-**Cost.** A broken or unread batch that never comes back holds the windows that fall due in the next 9.5 s until then.
+**Cost.** A broken or unread batch that never comes back holds the windows that fall due in the next 9.5 s until then. A steady stream of them costs more, since each new question finds further ones.
+With one abandoned upload every second or two, windows of 2 s on real nodes were published 20 to 24 s after they were due, and that did not grow in 105 s.

@@ -22,6 +22,7 @@ by one sees no election, so it learnt nothing. The run had five leaders in 200 s
 **Tests.** `VoterFaultTest.votersThatAreAllStarved…` stops three real voters again and again. `StarvationTest` in the cluster module, `LeaderPaceTest` and `StrainTest` have the rules.
 
 **Cost.** For 30 s after three stalls, a voter bears with a silent leader for up to 20 s, and its node's calls take that much longer to fail. A leader that becomes slow in its first minute stays for about 7 s, and not 2.5 s.
+One such follower among three voters is enough. After it had been paused three times for 3.3 s, a paused leader was replaced in 21 s, against 1.6 s without those pauses or in 0.3.0.
 
 **Measured,** on cores that were shared with four to seven times as much other work. Times count from when all nodes answered HTTP.
 
