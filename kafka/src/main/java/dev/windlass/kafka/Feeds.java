@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -54,7 +55,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private final Map<TopicPartition, Optional<Bookmark>> waiting = new HashMap<>();
 
     /** What the cluster knows of waiting partitions beyond their commits. */
-    private final Map<TopicPartition, Judged> recalled = new HashMap<>();
+    private final Map<TopicPartition, Recall.Recalled> recalled = new HashMap<>();
 
     private final Map<TopicPartition, Bookmark> committed = new HashMap<>();
 
@@ -180,8 +181,11 @@ final class Feeds implements ConsumerRebalanceListener {
                     .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset())))
                     .or(() -> Optional.ofNullable(starts.get(partition)).map(Bookmark::at));
             try {
-                recall.after(bookmark.map(known -> known.judged().turn()).orElse(0L), partition)
-                        .ifPresent(judged -> recalled.put(partition, judged));
+                recall.after(
+                                bookmark.map(known -> known.judged().turn()).orElse(0L),
+                                bookmark.map(Bookmark::offset).orElse(0L),
+                                partition)
+                        .ifPresent(known -> recalled.put(partition, known));
                 waiting.put(partition, bookmark);
             } catch (RetriableException e) {
                 problems.add("Cannot read the last batches of " + partition + " again: " + e.getMessage());
@@ -235,6 +239,9 @@ final class Feeds implements ConsumerRebalanceListener {
 
     private void open(TopicPartition partition, int leaderEpoch) throws InterruptedException {
         Optional<Bookmark> known = Objects.requireNonNull(waiting.get(partition));
+        if (lacksLetters(partition)) {
+            return;
+        }
         LeaderLog log;
         try {
             log = probe.survey(partition, known.map(Bookmark::progress).orElse(null), leaderEpoch);
@@ -243,8 +250,9 @@ final class Feeds implements ConsumerRebalanceListener {
             return;
         }
         Bookmark before = known.orElseGet(() -> Bookmark.at(log.firstUnread().offset()));
-        Judged judged = recalled.remove(partition);
-        if (judged != null) {
+        Recall.Recalled recollection = recalled.remove(partition);
+        if (recollection != null) {
+            Judged judged = recollection.judged();
             before = before.recalling(judged);
             if (known.isEmpty()) {
                 reportDeleted(partition, judged, before.offset());
@@ -255,6 +263,22 @@ final class Feeds implements ConsumerRebalanceListener {
         consumer.seek(partition, after.offset());
         waiting.remove(partition);
         feeds.put(partition, new Feed(partition, log, after, recall.memos().apply(partition.partition())));
+    }
+
+    /** After a reset no commit tells which letters are owed, so they come first. If that fails, the partition is admitted anew. */
+    private boolean lacksLetters(TopicPartition partition) {
+        Recall.Recalled recollection = recalled.get(partition);
+        if (recollection == null || recollection.letters().state() == Future.State.SUCCESS) {
+            return false;
+        }
+        if (recollection.letters().isDone()) {
+            recalled.remove(partition);
+            waiting.remove(partition);
+            throw Parcel.failureOf(recollection.letters());
+        }
+        problems.add(
+                "The dead letters that " + partition + " was owed before its offset was reset are not written yet");
+        return true;
     }
 
     /** With no offset, the group starts at the oldest record, wherever it had come to. */

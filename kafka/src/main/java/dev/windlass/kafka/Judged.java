@@ -84,8 +84,11 @@ record Judged(long turn, List<Range> read, List<Range> rejected) {
 
     /** Tells whether the record before a place must not be sent again. */
     boolean keepsVerdict(Position place) {
-        Range record = Range.before(place);
-        return hasAny(read, record) && !hasAny(rejected, record);
+        return hasRead(place) && !hasAny(rejected, Range.before(place));
+    }
+
+    boolean hasRead(Position place) {
+        return hasAny(read, Range.before(place));
     }
 
     Judged inTurn(long latest) {

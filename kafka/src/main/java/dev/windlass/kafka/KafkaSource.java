@@ -149,7 +149,7 @@ public final class KafkaSource {
                     probe,
                     topics,
                     commits,
-                    new Recall(settings, commits, memos, deliveries),
+                    new Recall(settings, commits, memos, repayment, deliveries),
                     start.offsets());
             runningFeeds = feeds;
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();

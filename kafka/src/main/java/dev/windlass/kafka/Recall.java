@@ -2,12 +2,16 @@ package dev.windlass.kafka;
 
 import dev.windlass.client.Turn;
 import dev.windlass.kafka.Bookmark.Intent;
+import dev.windlass.kafka.DeadLetters.Letter;
 import dev.windlass.kafka.Judged.Range;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,11 +28,21 @@ record Recall(
         SourceSettings settings,
         Commits commits,
         IntFunction<Memos> memos,
+        Repayment repayment,
         BiFunction<Integer, Bookmark, Delivery> deliveries) {
     private static final Logger LOG = LoggerFactory.getLogger(Recall.class);
 
-    /** Returns nothing unless the cluster has had a batch with a later turn. */
-    Optional<Judged> after(long knownTurn, TopicPartition partition) throws InterruptedException {
+    private static final Duration PAYMENT_POLL = Duration.ofMillis(20);
+
+    /** @param letters writes those that records may still lack. It must succeed before any commit passes them. */
+    record Recalled(Judged judged, Future<?> letters) {}
+
+    /**
+     * Returns nothing unless the cluster has had a batch with a later turn.
+     *
+     * @param readFrom where the group goes on. Earlier records get no letters, since a reset is the way past one that Kafka refuses.
+     */
+    Optional<Recalled> after(long knownTurn, long readFrom, TopicPartition partition) throws InterruptedException {
         List<Turn> turns = memos.apply(partition.partition()).turns();
         Turn latest = Collections.max(turns, Comparator.comparingLong(Turn::number));
         if (latest.number() <= knownTurn) {
@@ -38,11 +52,12 @@ record Recall(
         Delivery delivery = deliveries.apply(partition.partition(), last);
         Judged judged = last.judged();
         long from = last.offset();
+        List<Letter> letters = new ArrayList<>();
         try (Rereading log = new Rereading(settings, partition)) {
             for (Intent intent : last.intents()) {
                 // A batch that never arrived stays unsent, since the operator may want to skip it.
                 if (!intent.hasTurn() || turns.get(Intent.slotOf(intent.turn())).number() == intent.turn()) {
-                    judged = afterRepeating(judged, intent, from, log, delivery);
+                    judged = afterRepeating(judged, intent, from, log, delivery, letters);
                 }
                 from = intent.end().offset();
             }
@@ -50,12 +65,43 @@ record Recall(
                     "The group's offset of {} was reset or lost. This cluster has had its records up to offset {}, and they do not count again",
                     partition,
                     from - 1);
-            return Optional.of(judged.within(stillIn(log, judged.read(), partition)));
+            Judged known = judged.within(stillIn(log, judged.read(), partition));
+            // The others are judged again, and get their letters then.
+            letters.removeIf(letter ->
+                    letter.record().offset() < readFrom || !known.keepsVerdict(Position.after(letter.record())));
+            Debt debt = isStillIn(log, last.debt(), known) ? last.debt() : Debt.NONE;
+            return Optional.of(new Recalled(known, repayment.deadLetters().inBackground(() -> {
+                pay(debt, readFrom, partition);
+                repayment.deadLetters().write(letters);
+                return null;
+            })));
         }
     }
 
-    /** Repeats a batch to hear its verdict. If Kafka no longer has it whole, all its links may have been accepted. */
-    private static Judged afterRepeating(Judged judged, Intent intent, long from, Rereading log, Delivery delivery)
+    /** A log that has the debt's last record has the others too. */
+    private static boolean isStillIn(Rereading log, Debt debt, Judged known) throws InterruptedException {
+        return !debt.isEmpty()
+                && debt.until() > log.logStart()
+                && log.head(debt.until() - 1, debt.until()).stream()
+                        .anyMatch(record -> known.hasRead(Position.after(record)));
+    }
+
+    private void pay(Debt debt, long readFrom, TopicPartition partition) throws InterruptedException {
+        OwedLetters owed = new OwedLetters(debt, memos.apply(partition.partition()));
+        while (!owed.debt().isEmpty()) {
+            owed.pay(part -> part.until() <= readFrom
+                    ? CompletableFuture.completedFuture(null)
+                    : repayment.start(
+                            partition,
+                            Integer.MAX_VALUE,
+                            new Debt(Math.max(part.from(), readFrom), part.until(), part.rejected())));
+            Thread.sleep(PAYMENT_POLL);
+        }
+    }
+
+    /** Repeats a batch to hear its verdict, and adds its letters. If Kafka no longer has it whole, all its links may have been accepted. */
+    private static Judged afterRepeating(
+            Judged judged, Intent intent, long from, Rereading log, Delivery delivery, List<Letter> letters)
             throws InterruptedException {
         if (log.logStart() > from || log.logEnd() < intent.end().offset()) {
             return judged.passing(from, intent.end());
@@ -65,6 +111,9 @@ record Recall(
         records.removeIf(
                 record -> Position.after(record).epoch() != intent.end().epoch());
         Delivery.Judgement judgement = delivery.judge(intent, records);
+        if (judgement.isConfirmed()) {
+            letters.addAll(judgement.letters());
+        }
         int mark = judgement.isConfirmed() ? Range.markOf(records) : Range.NO_MARK;
         return judged.after(from, intent.end(), mark, judgement.rejected());
     }

@@ -1,11 +1,17 @@
 package dev.windlass.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Batch;
+import dev.windlass.client.ClientOptions;
+import dev.windlass.client.Link;
+import dev.windlass.client.WindlassClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -52,10 +58,7 @@ class ForgetfulGroupTest extends SourceFixture {
     void linksCountOnceAfterKafkaHasGoneBackToAnEarlierCommit() throws Exception {
         produce(0, 0, 10, 0);
         readUpTo(10);
-        OffsetAndMetadata earlier = admin.listConsumerGroupOffsets(group)
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .get(new TopicPartition(topic, 0));
+        OffsetAndMetadata earlier = firstCommit();
         produce(0, 10, 20, 0);
         readUpTo(20);
 
@@ -115,6 +118,63 @@ class ForgetfulGroupTest extends SourceFixture {
         readUpTo(15);
 
         assertThat(cluster.accepted()).isEqualTo(ids(25));
+    }
+
+    @Test
+    void anUnfinishedBatchGetsAllItsLettersAfterAReset() throws Exception {
+        int runs = Judged.MAX_RANGES + 4;
+        for (int run = 0; run < runs; run++) {
+            var _ = producer.send(new ProducerRecord<>(topic, 0, null, "junk " + run));
+            produce(0, run, run + 1, 0);
+        }
+        leaveUnfinished(runs);
+
+        commit(2, "");
+        readUpTo(2L * runs);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(runs));
+        assertThat(letterCount()).isEqualTo(runs - 1);
+        assertThat(letters(runs - 1).stream().map(ConsumerRecord::value))
+                .doesNotHaveDuplicates()
+                .doesNotContain("junk 0");
+    }
+
+    @Test
+    void lettersThatWereOwedAreWrittenAfterAReset() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        produce(0, 10, 11, 0);
+        try (Topics topics = new Topics(settings(NEVER, NEVER));
+                WindlassClient client = new WindlassClient(List.of(cluster.url()), ClientOptions.defaults())) {
+            Commits commits = topics.prepare(cluster.id);
+            Bookmark read = commits.read(firstCommit()).orElseThrow();
+            Bookmark owing = read.owing(new Debt(1, 4, List.of(new Debt.Span(1, 4, "denied"))))
+                    .intendingUntil(new Position(11, read.position().epoch()));
+            List<Link> links = List.of(parse(link(10, 0).getBytes(UTF_8), 0L));
+            var _ = client.send(
+                    new Memos(client, commits, 0).encode(owing.intents().getFirst(), links, owing));
+        }
+
+        commit(3, "");
+        readUpTo(11);
+
+        assertThat(letterCount()).isOne();
+        assertThat(deadLetters(1)).containsExactly("denied " + topic + "/0/3 " + link(3, 0));
+    }
+
+    private long letterCount() throws Exception {
+        TopicPartition letters = new TopicPartition(topic + "-rejected", 0);
+        return admin.listOffsets(Map.of(letters, OffsetSpec.latest()))
+                .partitionResult(letters)
+                .get()
+                .offset();
+    }
+
+    private OffsetAndMetadata firstCommit() throws Exception {
+        return admin.listConsumerGroupOffsets(group)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition(topic, 0));
     }
 
     @Test
