@@ -4,12 +4,32 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Storage and changes of nodes
 
-- The voters' catalog, and the totals of kept windows, are in no budget.
+- A seal judges a ledger blank at the first denial, so it may wait for a dead third copy without need.
+- Restarting a voter beside one whose disk is completely full should pause the metadata on three or four nodes.
+- Stores of 0.3.0 that are swapped at the upgrade get the wrong owner.
+- `--bind` is not compared with a node's place in `--nodes`, so a second machine can start with a live voter's `--id`.
+- `fully_replicated` may stay false if a handover never gets ready.
 
 ## Closing
 
 - Seen: lags of 31 s and 51 s on overloaded machines, which [seem to be waits that chain](bounds-on-lag-in-tests.md#waits-that-chain).
+- A queue may be late if its first batch is for the next window, and breaks off after the due time.
 
 ## Memory and jobs
 
-- Not tried on real nodes after the fixes: saved loops of 0.3.0, and windows of several passes under kills.
+- Seen: with windows of 1 s, `--memory 384m` and the default `--keep`, the budget `metadata` levels off at 86%, which is a lasting warning. A job with totals might be refused.
+- An export may wait for good on a node that answers but whose disk hangs. During an upgrade, so may a call to a node of 0.3.0 whose bulk connection is lost.
+- A standby could spin if deleting its copy fails while it lacks a commit.
+
+## Guards
+
+- A full log of reads refuses busy tokens with no warning before, and no alert.
+- A voter with an old disk stays shut out if all its peers are on hosts that had left and have returned.
+- A host's folder with a first token that the cluster never took in replaces a later one when that node starts.
+- `token create` whose first reply is lost gets a 409, and the secret is gone.
+- Seen once, on a starved machine in a long upgrade: a watchlist's stream was 171 windows behind.
+
+## Files
+
+Seen. These look like valid input, and are read with no stop: counts from another start than 1970, `315153045`
+for a card payment's time that has lost its zero, and a spreadsheet's days under `src,dst,time,kind`. Numbers under `branch`, `store` or `risk` beside a date may stop the command without need.

@@ -15,10 +15,12 @@
 stay in them, and round hundreds are excused since tests of replays use them. Numbers that fill the day's seconds and no more count as a possible time of day, and
 are never read as a clock. A time without a zone stops beside one that has it.
 
+I first stopped for a dotted date only if it was later with the year first. A tester then showed `24.03.28`, which became 2028.
+
 `DDMMhhmmss` is left alone: Unix times from 1701000000 on have that form for a minute at a time, which is just what made-up test data looks like. `0315153045` had stopped already.
 
 **Test.** `TimeColumnTest.aFileOfNumbersThatAllCouldBeDatesNeedsItsUnit`, `secondsSinceMidnightAreNeitherDroppedNorReadAsAClock`, and four rows of
 `aTimeThatMayHaveMorePartsStopsUntilAnOptionSettlesIt`.
 
-**Cost.** A replay whose first rows all lie between 42 and 50 s needs `--time-unit ms`. A German file of one day, on some days late in the month, needs `--date-order`. Fewer than ten
+**Cost.** A replay whose first rows all lie between 42 and 50 s needs `--time-unit ms`. A German file of one day with a short year, from the 20th to the 29th of a month, needs `--date-order`. Fewer than ten
 rows of such numbers cannot be told from milliseconds.

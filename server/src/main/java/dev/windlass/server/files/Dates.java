@@ -92,7 +92,7 @@ final class Dates {
                 values.stream().map(ANY_ORDER::matcher).filter(Matcher::matches).toList();
         order = options.dateOrder != null ? options.dateOrder : orderOf(dates);
         boolean yearMayBeFirst = dates.stream().allMatch(date -> date.group(4).length() == 2)
-                && (distinct(dates, 1) < distinct(dates, 4) || dates.stream().allMatch(Dates::isLaterWithYearFirst));
+                && (distinct(dates, 1) < distinct(dates, 4) || dates.stream().allMatch(Dates::mayStartWithItsYear));
         orderOfDots = order != null || yearMayBeFirst ? order : Order.DMY;
         format = format(order, orderOfDots);
     }
@@ -201,9 +201,9 @@ final class Dates {
         return Integer.parseInt(day) > 12 && Integer.parseInt(day) <= 31 && Integer.parseInt(month) <= 12;
     }
 
-    /** The file of one day shows no order, but 24.03.15 is likelier to be of 2024 than of 2015. */
-    private static boolean isLaterWithYearFirst(Matcher date) {
-        return date.group(1).matches("2[0-9]") && date.group(4).compareTo(date.group(1)) < 0;
+    /** The file of one day shows no order, and 24.03.15 may well be of 2024. */
+    private static boolean mayStartWithItsYear(Matcher date) {
+        return date.group(1).matches("2[0-9]") && !date.group(4).equals(date.group(1));
     }
 
     private static long distinct(List<Matcher> dates, int part) {

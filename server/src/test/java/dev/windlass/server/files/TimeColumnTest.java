@@ -110,6 +110,9 @@ class TimeColumnTest {
     void aShortYearComesLastOnlyIfTheDatesShowIt() throws IOException {
         assertThatThrownBy(() -> times(List.of("24/05/14", "24/05/15"))).hasMessageContaining("--date-order");
 
+        assertThatThrownBy(() -> times(List.of("24.03.28"))).hasMessageContaining("--date-order");
+        assertThat(times(List.of("24.03.24"))).containsExactly(millis("2024-03-24T00:00:00Z"));
+
         assertThat(times(List.of("24/05/14"), "--date-order", "ymd")).containsExactly(millis("2024-05-14T00:00:00Z"));
         assertThat(times(List.of("14/05/24", "15/05/24"))).startsWith(millis("2024-05-14T00:00:00Z"));
     }
