@@ -427,7 +427,10 @@ class KafkaSourceTest extends SourceFixture {
         start(Duration.ZERO, NEVER);
 
         await(() -> committedOffsets() >= 4L * links);
-        assertThat(cluster.accepted()).hasSizeGreaterThanOrEqualTo(4 * links).doesNotHaveDuplicates();
+        // The two last links, whose ids are negative, only show that time has moved on.
+        assertThat(cluster.accepted().stream().filter(id -> !id.startsWith("-")))
+                .hasSize(4 * links)
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -15,10 +15,6 @@ record Events(Backend backend, Windows windows) {
         // The start is fixed before the reader sees the headers, so that it misses nothing that it causes afterwards.
         long first = asked.orElseGet(backend::firstUnpublished);
         EventStream events = new EventStream(reply);
-        if (asked.isEmpty()) {
-            // Otherwise a reader that reconnects before its first event would start at a later window.
-            events.progress(first - 1);
-        }
         events.follow(first, window -> sendNext(window, events));
     }
 

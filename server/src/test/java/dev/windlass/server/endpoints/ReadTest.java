@@ -239,16 +239,15 @@ class ReadTest extends ServedInMemory {
     void eventsFollowResumeAndOwnUpToGaps() {
         try (Stream<String> fromStart = events("")) {
             publish(1, "1,2,60000");
-            assertThat(fromStart.limit(5).map(line -> line.replaceAll(",\"start.*\"links\"(:\\d+).*", "$1")))
-                    .containsExactly("id: -1", "id: 0", "data: {\"window\":0:0", "id: 1", "data: {\"window\":1:1");
+            assertThat(fromStart.limit(4).map(line -> line.replaceAll(",\"start.*\"links\"(:\\d+).*", "$1")))
+                    .containsExactly("id: 0", "data: {\"window\":0:0", "id: 1", "data: {\"window\":1:1");
         }
         try (Stream<String> resumed = events("0")) {
             assertThat(resumed.findFirst()).hasValue("id: 1");
         }
         try (Stream<String> live = events("")) {
             node.watermark(100 * MINUTE).text();
-            assertThat(live.limit(5))
-                    .containsExactly("id: 1", "event: gap", "id: 94", "data: {\"from\":2,\"to\":94}", "id: 95");
+            assertThat(live.limit(4)).containsExactly("event: gap", "id: 94", "data: {\"from\":2,\"to\":94}", "id: 95");
         }
         node.send(node.request("/v1/events").header("Last-Event-ID", "1")).problem(410, "no longer kept");
     }

@@ -50,8 +50,8 @@ class SameClusterTest extends ServedInMemory {
     void aReaderThatSendsOnlyAnEventsIdCannotResumeOnAnotherCluster() throws IOException {
         serveNewClusterWith("1,2,0");
         String id;
-        try (Stream<String> lines =
-                node.send(node.request("/v1/events"), BodyHandlers.ofLines()).body()) {
+        try (Stream<String> lines = node.send(node.request("/v1/events?window=0"), BodyHandlers.ofLines())
+                .body()) {
             id = lines.filter(line -> line.startsWith("id: "))
                     .findFirst()
                     .orElseThrow()
