@@ -26,7 +26,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,9 @@ public final class InputLog implements AutoCloseable {
      * Each checkpoint costs the voters several writes.
      */
     private static final int CHECKPOINTS_PER_SEGMENT = 4;
+
+    /** Rows that repeat take next to nothing in the journal, so one read of it may unpack to more than the heap. */
+    private static final int UNPACKED_BYTES = 1 << 20;
 
     private final NodeContext node;
     private final Journal journal;
@@ -77,19 +83,22 @@ public final class InputLog implements AutoCloseable {
                 .findFirst();
         counted.ifPresent(count -> backlog.startReleased(count, checkpoint.position()));
         long from = index.extents().firstPositionAfter(counted.isPresent() ? next : next - 1, checkpoint.position());
-        journal.read(new Span(from, Long.MAX_VALUE), records -> {
-            List<InputRecord> decoded = node.fibers().compute(() -> decode(records));
-            for (int place = 0; place < records.size(); place++) {
-                Logged logged = records.get(place);
-                InputRecord record = decoded.get(place);
-                addRestored(record, logged.span());
-                if (logged.span().start() >= checkpoint.position()) {
-                    index(record, logged.span(), logged.bytes().length);
-                }
-            }
-            backlog.releaseDownTo(next, PassSize.bytesForPartition(node));
-            return true;
-        });
+        readUnpacked(
+                new Span(from, Long.MAX_VALUE),
+                InputLog::decode,
+                record -> Backlog.bytesOf(record.accepted()),
+                (records, decoded) -> {
+                    for (int place = 0; place < records.size(); place++) {
+                        Logged logged = records.get(place);
+                        InputRecord record = decoded.get(place);
+                        addRestored(record, logged.span());
+                        if (logged.span().start() >= checkpoint.position()) {
+                            index(record, logged.span(), logged.bytes().length);
+                        }
+                    }
+                    backlog.releaseDownTo(next, PassSize.bytesForPartition(node));
+                    return true;
+                });
         LOG.debug(
                 "The input of partition {} is restored: {} KiB of its checkpoint and {} KiB after it, in {} ms",
                 partition,
@@ -108,11 +117,10 @@ public final class InputLog implements AutoCloseable {
         long window = pass.end().window();
         if (!backlog.holdsAllAfter(pass.end())) {
             Span span = index.of(window);
-            journal.read(new Span(Math.max(span.start(), pass.end().position()), span.end()), records -> {
-                List<Optional<Rows>> inputs = node.fibers()
-                        .compute(() -> records.stream()
-                                .map(logged -> inputOf(window, logged).findFirst())
-                                .toList());
+            Span rest = new Span(Math.max(span.start(), pass.end().position()), span.end());
+            Function<Logged, Optional<Rows>> unpack =
+                    logged -> inputOf(window, logged).findFirst();
+            readUnpacked(rest, unpack, rows -> rows.isPresent() ? rows.get().encodedBytes() : 0, (records, inputs) -> {
                 for (int place = 0; place < records.size(); place++) {
                     Optional<Rows> rows = inputs.get(place);
                     if (rows.isPresent()
@@ -384,10 +392,31 @@ public final class InputLog implements AutoCloseable {
                 .map(Part::rows);
     }
 
-    private static List<InputRecord> decode(List<Logged> records) {
-        return records.stream()
-                .map(logged -> InputRecord.FORMAT.decode(logged.bytes()))
-                .toList();
+    private static InputRecord decode(Logged record) {
+        return InputRecord.FORMAT.decode(record.bytes());
+    }
+
+    /** Hands over a few records at a time with what they unpack to, while the handler returns true. */
+    private <T> void readUnpacked(
+            Span span, Function<Logged, T> unpack, ToLongFunction<T> size, BiPredicate<List<Logged>, List<T>> handler) {
+        journal.read(span, records -> {
+            for (int done = 0; done < records.size(); ) {
+                List<Logged> rest = records.subList(done, records.size());
+                List<T> unpacked = node.fibers().compute(() -> {
+                    List<T> first = new ArrayList<>();
+                    for (long bytes = 0; bytes < UNPACKED_BYTES && first.size() < rest.size(); ) {
+                        first.add(unpack.apply(rest.get(first.size())));
+                        bytes += size.applyAsLong(first.getLast());
+                    }
+                    return first;
+                });
+                if (!handler.test(rest.subList(0, unpacked.size()), unpacked)) {
+                    return false;
+                }
+                done += unpacked.size();
+            }
+            return true;
+        });
     }
 
     private void requireKept(long window) {

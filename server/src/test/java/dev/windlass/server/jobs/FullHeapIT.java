@@ -6,6 +6,7 @@ import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -165,6 +166,34 @@ class FullHeapIT {
             TutorialIT.send(resumed, "next", Caller.CSV, "time,mebibytes\n120000,0");
 
             assertThat(resumed.publish(2).get("window").asLong()).isEqualTo(2);
+        }
+    }
+
+    /** The links take more than the second heap, and next to nothing in the journal. */
+    @Test
+    void waitingInputThatPacksWellIsRestoredAndRun() throws IOException {
+        int batches = 100;
+        int links = 100_000;
+        byte[] batch = Caller.binary(IntStream.range(0, 3 * links)
+                .mapToLong(field -> field % 3 == 2 ? 60_000 : field % 3)
+                .toArray());
+        RunningCluster cluster = createOf("2g", "--partitions", "1");
+        try (cluster) {
+            for (int sent = 0; sent < batches; sent++) {
+                String key = "batch-" + sent;
+                cluster.ask(
+                                0,
+                                node -> node.send(node.request("/v1/links")
+                                        .header("Content-Type", Caller.BINARY)
+                                        .header("Idempotency-Key", key)
+                                        .header("Windlass-Holding", "0")
+                                        .POST(BodyPublishers.ofByteArray(batch))))
+                        .text();
+            }
+        }
+
+        try (RunningCluster resumed = cluster.resumeWith(USUAL_HEAP, "--memory", "1g")) {
+            assertThat(resumed.publish(1).get("links").asLong()).isEqualTo((long) batches * links);
         }
     }
 
