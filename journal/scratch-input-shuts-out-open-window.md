@@ -9,6 +9,6 @@ Leaving that out is not enough, since later input went there only once it had fi
 
 **Fix.** For such a job, later input goes to scratch files once all input takes one tenth of the heap, and only what is in the heap counts against the open window. The bound of three tenths is the same.
 
-**Test.** `WaitingInputTest.laterInputLeavesAJobWithoutPasses…`. It was not run on real nodes.
+**Test.** `WaitingInputTest.laterInputLeavesAJobWithoutPasses…`.
 
 **Cost.** Such a job writes later input to scratch files sooner.

@@ -66,6 +66,13 @@ public final class Admission {
         return NEXT_WINDOW_ROOMS * roomBytes() / PassSize.ownedPartitions(node);
     }
 
+    /** Like {@link #lastWindowInHeap}, for a partition that is being restored and would have so much in the heap. */
+    long lastRestoredWindowInHeap(long heapBytes) {
+        return node.catalog().job().isIncremental() || heapBytes <= roomBytes() / PassSize.ownedPartitions(node)
+                ? Long.MAX_VALUE
+                : node.view().progress().firstOpen();
+    }
+
     /** Returns how much of the backlog cannot run before the first open window has closed. */
     public long laterBytes() {
         long firstOpen = node.view().progress().firstOpen();

@@ -77,21 +77,18 @@ public final class Backlog {
     void addLogged(List<Part> parts, long position, long lastWindowInHeap) {
         for (Part part : parts) {
             if (isWanted(part, position)) {
-                List<HeldPart> held = part.firstWindow() <= lastWindowInHeap
-                        ? HeldPart.compactly(position, part, memory)
-                        : List.of(onShelfIfPossible(position, part));
-                held.forEach(this::enter);
+                held(position, part, lastWindowInHeap).forEach(this::enter);
             }
         }
         unbundleFirstWindows();
     }
 
-    /** Adds parts, and puts those on the shelf that find {@code roomBytes} of the heap in use. */
-    void addRestored(List<Part> parts, long position, long roomBytes) {
+    /** Like {@link #addLogged}, but parts that find {@code roomBytes} of the heap in use must go on the shelf. */
+    void addRestored(List<Part> parts, long position, long roomBytes, long lastWindowInHeap) {
         for (Part part : parts) {
             if (isWanted(part, position)) {
                 List<HeldPart> held = heapBytes() < roomBytes
-                        ? HeldPart.compactly(position, part, memory)
+                        ? held(position, part, lastWindowInHeap)
                         : List.of(HeldPart.onShelf(position, part, shelf, settings));
                 held.forEach(this::enter);
             }
@@ -316,6 +313,12 @@ public final class Backlog {
                     .filter(part -> isWanted(part.firstWindow(), part.position()))
                     .forEach(this::enter);
         }
+    }
+
+    private List<HeldPart> held(long position, Part part, long lastWindowInHeap) {
+        return part.firstWindow() <= lastWindowInHeap
+                ? HeldPart.compactly(position, part, memory)
+                : List.of(onShelfIfPossible(position, part));
     }
 
     private HeldPart heldLike(HeldPart bundle, Part part) {

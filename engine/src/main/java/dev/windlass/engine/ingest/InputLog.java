@@ -351,7 +351,11 @@ public final class InputLog implements AutoCloseable {
     /** The input may have been accepted by a node with more memory, or by one that had fewer partitions. */
     private void addRestored(InputRecord record, Span span) {
         try {
-            backlog.addRestored(record.accepted(), span.start(), admission.restoreRoomBytes());
+            backlog.addRestored(
+                    record.accepted(),
+                    span.start(),
+                    admission.restoreRoomBytes(),
+                    admission.lastRestoredWindowInHeap(backlog.heapBytes() + Backlog.bytesOf(record.accepted())));
         } catch (UncheckedIOException e) {
             throw EngineException.unavailable(
                     "its waiting input fits neither the heap nor the disk: " + e.getMessage());

@@ -10,6 +10,8 @@ import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node holds of input before it runs, besides its backlog, has bounds too. */
 class WaitingInputTest {
@@ -38,8 +40,9 @@ class WaitingInputTest {
         });
     }
 
-    @Test
-    void laterInputLeavesAJobWithoutPassesTheRoomOfItsOpenWindow() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterInputLeavesAJobWithoutPassesTheRoomOfItsOpenWindow(boolean restart) {
         Scenario s = new Scenario(1);
         s.nodes = 1;
         s.partitions = 1;
@@ -50,6 +53,10 @@ class WaitingInputTest {
             s.clients.expect(
                     "send what window 0 waits for",
                     () -> IntStream.range(0, 100).forEach(_ -> s.submit(1, 500)));
+            if (restart) {
+                s.cluster.crash(0);
+                s.cluster.start(0);
+            }
 
             s.clients.expect("send window 0", () -> IntStream.range(0, 15).forEach(_ -> s.submit(0, 500)));
 
