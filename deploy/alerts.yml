@@ -124,6 +124,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} could not write its audit log '{{ $labels.log }}'. Look at its disk, and keep its own log, which has the missing changes."}
 
+      - alert: WindlassAuditLogFilling
+        expr: windlass_audit_fill_ratio > 0.8
+        labels: {severity: ticket}
+        annotations: {summary: "The audit log '{{ $labels.log }}' of {{ $labels.instance }} is {{ $value | humanizePercentage }} full. When it is full, busy tokens get a 503. Move its older files away, or raise --audit-size."}
+
       - alert: WindlassCertificateExpiring
         expr: min(windlass_certificate_expiry_seconds) - time() < 60 * 86400
         labels: {severity: ticket}

@@ -30,10 +30,7 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Guards
 
-- A full log of reads refuses busy tokens with no warning before, and no alert.
 - A voter with an old disk stays shut out if all its peers are on hosts that had left and have returned.
-- A host's folder with a first token that the cluster never took in replaces a later one when that node starts.
-- `token create` whose first reply is lost gets a 409, and the secret is gone.
 - Seen once, on a starved machine in a long upgrade: a watchlist's stream was 171 windows behind.
 
 ## Files

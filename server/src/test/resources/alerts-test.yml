@@ -159,6 +159,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="WindlassCertificateExpiring"}', value: 1}
 
+  - name: the log of reads is filling
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'windlass_audit_fill_ratio{log="read"}', values: '0.7+0.05x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="WindlassAuditLogFilling"}', value: 1}
+
   - name: one source hangs, and the only source of another topic dies
     interval: 30s
     input_series:

@@ -7,6 +7,7 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.core.metrics.Info;
@@ -42,6 +43,12 @@ public final class Metrics {
             .labelNames("log", "cause")
             .withoutExemplars()
             .register(registry);
+    private final Gauge auditFill = Gauge.builder()
+            .name("windlass_audit_fill_ratio")
+            .help("The part of an audit log's size that is taken by lines which may not be deleted.")
+            .labelNames("log")
+            .withoutExemplars()
+            .register(registry);
     private final Counter requests = Counter.builder()
             .name("windlass_http_requests_total")
             .help("Requests that this node has answered.")
@@ -61,6 +68,7 @@ public final class Metrics {
         // A series that starts at zero lets an alert see its first increase.
         List.of("accepted", "late", "future", "invalid", "denied").forEach(links::initLabelValues);
         List.of("ingest", "admin").forEach(log -> auditLosses.initLabelValues(log, "unwritten"));
+        List.of("read", "admin").forEach(auditFill::initLabelValues);
         Info.builder()
                 .name("windlass_release_info")
                 .help("The release that this node runs.")
@@ -114,6 +122,10 @@ public final class Metrics {
 
     public void countAuditLoss(String log, String cause) {
         auditLosses.labelValues(log, cause).inc();
+    }
+
+    public void showAuditFill(String log, double ratio) {
+        auditFill.labelValues(log).set(ratio);
     }
 
     public void countRequest(String route, int status, long nanos) {

@@ -32,6 +32,8 @@ final class AuditLog {
     /** A token may write one such part of the log's size in a day, also when others have filled it. */
     private static final int DAILY_PARTS = 1_000;
 
+    private static final double NEARLY_FULL = 0.8;
+
     /** Each has a log of its own, so that a flood of one kind cannot push out the records of another. */
     enum Kind {
         /** A day gives an operator the time to ship them. Keeping all would soon stop a busy service for good. */
@@ -64,7 +66,7 @@ final class AuditLog {
     private final AtomicLong unwritten = new AtomicLong();
     private final Map<String, Long> bytesTodayByToken = new ConcurrentHashMap<>();
     private LocalDate today;
-    private volatile boolean full;
+    private volatile double fill;
 
     /** {@code onLoss} gets the log's name and the cause. */
     AuditLog(Path directory, Kind kind, AuditOptions options, InstantSource clock, BiConsumer<String, String> onLoss) {
@@ -109,7 +111,12 @@ final class AuditLog {
 
     /** Tells whether the log has used up its space, and may delete nothing. */
     boolean isFull() {
-        return full;
+        return fill > 1;
+    }
+
+    /** Returns the part of the log's size that is taken by lines which may not be deleted. */
+    double fill() {
+        return fill;
     }
 
     /** Tells whether the log is full and a token has had its part of the day. */
@@ -144,9 +151,7 @@ final class AuditLog {
             Instant lastLine = Instant.ofEpochMilli(file.lastModified());
             if (lastLine.isBefore(oldestKept)) {
                 LOG.info("The audit log's file {} is older than --audit-keep, and is deleted", file.getName());
-            } else if (excess > 0
-                    && (kind.safeAge.isZero()
-                            || lastLine.isBefore(clock.instant().minus(kind.safeAge)))) {
+            } else if (excess > 0 && !isSafe(file)) {
                 onLoss.accept(kind.word(), "size");
                 crowding.warn("The audit log '%s' has reached --audit-size %s, so its lines up to %s are deleted early"
                         .formatted(kind.word(), Sizes.format(options.bytes), lastLine));
@@ -157,10 +162,26 @@ final class AuditLog {
             Files.deleteIfExists(file.toPath());
             deleted++;
         }
-        full = excess > 0;
-        return older.stream()
-                .skip(deleted)
-                .filter(file -> !AuditFiles.isCompressed(file))
-                .toList();
+        List<File> left = older.subList(deleted, older.size());
+        setFill(fileBytes
+                + left.stream().filter(this::isSafe).mapToLong(File::length).sum());
+        return left.stream().filter(file -> !AuditFiles.isCompressed(file)).toList();
+    }
+
+    private boolean isSafe(File file) {
+        return !kind.safeAge.isZero()
+                && !Instant.ofEpochMilli(file.lastModified())
+                        .isBefore(clock.instant().minus(kind.safeAge));
+    }
+
+    private void setFill(long safeBytes) {
+        double before = fill;
+        fill = (double) safeBytes / options.bytes;
+        if ((before <= NEARLY_FULL && fill > NEARLY_FULL) || (before <= 1 && isFull())) {
+            LOG.warn(
+                    "The audit log '{}' takes {}% of --audit-size {} for lines that it may not delete. From 100% on, busy"
+                            + " tokens get a 503. Move its older files away, or raise the size",
+                    kind.word(), Math.round(100 * fill), Sizes.format(options.bytes));
+        }
     }
 }

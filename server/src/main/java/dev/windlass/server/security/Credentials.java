@@ -28,12 +28,14 @@ public record Credentials(Path root) {
     static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
+    private static final String HOSTS = "nodes";
+
     public Path authorityFile() {
         return root.resolve(AUTHORITY);
     }
 
     public Path folderOf(String host) {
-        return root.resolve("nodes", host);
+        return root.resolve(HOSTS, host);
     }
 
     /**
@@ -95,7 +97,15 @@ public record Credentials(Path root) {
             tokens.add(new Token(
                     "first-" + role, roles, Files.getLastModifiedTime(file).toMillis(), Secrets.hash(secret)));
         }
-        return TokenList.of(tokens);
+        TokenList first = TokenList.of(tokens);
+        Path hosts = root.resolve(HOSTS);
+        for (Path folder : Files.exists(hosts) ? DurableFiles.list(hosts) : List.<Path>of()) {
+            Path earlier = folder.resolve(FIRST_TOKENS);
+            if (Files.exists(earlier)) {
+                first = first.replacing(TokenList.read(earlier));
+            }
+        }
+        return first;
     }
 
     private Path keyFile() {

@@ -14,7 +14,6 @@ import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.security.AuditLog.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -49,9 +48,8 @@ public final class NodeSecurity implements Guard {
 
     /** Reads one node's folder of {@link Credentials}, whose certificate must be for {@code host}. */
     public NodeSecurity(Path folder, String host) throws IOException {
-        Path tokensFile = folder.resolve(Credentials.FIRST_TOKENS);
         this.tls = NodeTls.load(folder.resolve(Credentials.AUTHORITY), folder.resolve(Credentials.IDENTITY));
-        this.firstTokens = TokenList.fromJson(Files.readAllBytes(tokensFile), tokensFile.toString());
+        this.firstTokens = TokenList.read(folder.resolve(Credentials.FIRST_TOKENS));
         List<String> names = MemberTrust.hostNames(tls.certificate());
         if (names.stream().noneMatch(host::equalsIgnoreCase)) {
             throw new IOException("%s is for %s, but this node is %s in --nodes"
@@ -89,7 +87,11 @@ public final class NodeSecurity implements Guard {
         for (Kind kind : Kind.values()) {
             AuditLog each = new AuditLog(auditDirectory, kind, options, clock, metrics::countAuditLoss);
             audit.put(kind, each);
-            var _ = tidier.scheduleWithFixedDelay(each::tidy, 0, TIDY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            Runnable tidy = () -> {
+                each.tidy();
+                metrics.showAuditFill(kind.word(), each.fill());
+            };
+            var _ = tidier.scheduleWithFixedDelay(tidy, 0, TIDY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         }
         CertificateExpiry expiry = CertificateExpiry.of(tls);
         metrics.showCertificateExpiry(expiry.time());

@@ -2,6 +2,8 @@ package dev.windlass.server.security;
 
 import dev.windlass.server.http.Problem;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -13,7 +15,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * The tokens that are not revoked, as the metadata holds them. A node's file of first tokens has the same form.
  *
- * @param adopted the hash of every first token ever taken in, so that a restart does not bring back a revoked one
+ * @param adopted the hashes of first tokens that no start of a node may bring in: those ever taken in, so that a revoked
+ *     one does not come back, and those that were replaced. A node's file has only the latter.
  */
 record TokenList(int format, List<Token> tokens, List<String> adopted) {
     static final int MAX_TOKENS = 1_000;
@@ -27,6 +30,10 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
 
     static TokenList of(List<Token> tokens) {
         return new TokenList(FORMAT, tokens, List.of());
+    }
+
+    static TokenList read(Path file) throws IOException {
+        return fromJson(Files.readAllBytes(file), file.toString());
     }
 
     static TokenList fromJson(byte[] json, String source) throws IOException {
@@ -89,25 +96,36 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
                         FORMAT, plus(list.others(token.name()), token), plus(list.adopted, token.sha256()));
             }
         }
-        return list;
+        return list.barring(first.adopted.stream());
+    }
+
+    /** Returns these first tokens with the hashes of the earlier ones that they replace, which some host may still bring. */
+    TokenList replacing(TokenList earlier) {
+        return barring(
+                Stream.concat(earlier.adopted.stream(), earlier.tokens.stream().map(Token::sha256))
+                        .filter(hash -> !holds(hash)));
     }
 
     /** Returns the hashes of the first tokens that have been revoked or replaced. */
     List<String> revokedFirst() {
-        return adopted.stream()
-                .filter(hash ->
-                        tokens.stream().noneMatch(token -> token.sha256().equals(hash)))
-                .toList();
+        return adopted.stream().filter(hash -> !holds(hash)).toList();
     }
 
     /** Revokes first tokens by their hashes, also those that no node has brought yet. */
     TokenList withoutFirst(List<String> hashes) {
-        return new TokenList(
-                FORMAT,
-                tokens.stream()
-                        .filter(token -> !hashes.contains(token.sha256()))
-                        .toList(),
-                Stream.concat(adopted.stream(), hashes.stream()).distinct().toList());
+        List<Token> rest = tokens.stream()
+                .filter(token -> !hashes.contains(token.sha256()))
+                .toList();
+        return new TokenList(FORMAT, rest, adopted).barring(hashes.stream());
+    }
+
+    private TokenList barring(Stream<String> hashes) {
+        List<String> barred = Stream.concat(adopted.stream(), hashes).distinct().toList();
+        return barred.equals(adopted) ? this : new TokenList(FORMAT, tokens, barred);
+    }
+
+    private boolean holds(String hash) {
+        return tokens.stream().anyMatch(token -> token.sha256().equals(hash));
     }
 
     private List<Token> others(String name) {

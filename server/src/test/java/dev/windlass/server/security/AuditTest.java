@@ -177,6 +177,32 @@ class AuditTest {
     }
 
     @Test
+    void aLogOfReadsShowsThatItFillsBeforeItRefusesAndKeepsEachLineForAWholeDay() throws InterruptedException {
+        AuditLog log = logs.get(Kind.READ);
+        Random random = new Random(1);
+        List<Double> fills = new ArrayList<>();
+        while (!log.isFull()) {
+            fills.add(log.fill());
+            admit(Access.READ, "/v1/lookup?" + random.longs(150).boxed().toList())
+                    .beforeSending();
+            tidy();
+        }
+        assertThat(fills).anyMatch(fill -> fill > 0.8);
+        Instant written = now;
+        Stream.of(audit.toFile().listFiles()).forEach(file -> file.setLastModified(written.toEpochMilli()));
+
+        now = written.plus(Duration.ofDays(1)).minusSeconds(1);
+        tidy();
+        assertThat(losses).isEmpty();
+        assertThat(log.isFull()).isTrue();
+
+        now = now.plusSeconds(2);
+        tidy();
+        assertThat(losses).containsOnly("read size");
+        assertThat(log.fill()).isEqualTo(1.0 / FILES);
+    }
+
+    @Test
     void aTokenThatHasFilledTheLogStopsNoOther() throws InterruptedException {
         Random random = new Random(1);
         while (!logs.get(Kind.ADMIN).isFull()) {

@@ -48,6 +48,24 @@ class CredentialsTest {
     }
 
     @Test
+    void aFolderFromBeforeTheLatestReplacementOfAFirstTokenDoesNotUndoIt() throws IOException {
+        Credentials credentials = issue("ours", "a", DAY);
+        Path secret = credentials.root().resolve("admin.token");
+        TokenList original = firstTokensOf(credentials, "a");
+        Files.delete(secret);
+        TokenList neverStarted = firstTokensOf(issue("ours", "b", DAY), "b");
+        Files.delete(secret);
+        issue("ours", "b", DAY);
+        TokenList latest = firstTokensOf(issue("ours", "a", DAY), "a");
+
+        TokenList cluster =
+                TokenList.of(List.of()).adopting(original).adopting(latest).adopting(neverStarted);
+
+        assertThat(cluster.named("first-admin").orElseThrow().sha256())
+                .isEqualTo(Secrets.hash(Files.readString(secret).strip()));
+    }
+
+    @Test
     void aNodeRefusesACertificateThatItsPeersWouldRefuse() throws IOException {
         Path folder = issue("ours", "a", DAY).folderOf("a");
         assertUnusable(folder, "b", "this node is b");
@@ -80,6 +98,10 @@ class CredentialsTest {
         Files.createFile(directory.resolve("notes.txt"));
 
         assertThatIOException().isThrownBy(() -> issue(".", "a", DAY)).withMessageContaining("other files");
+    }
+
+    private static TokenList firstTokensOf(Credentials credentials, String host) throws IOException {
+        return TokenList.read(credentials.folderOf(host).resolve(Credentials.FIRST_TOKENS));
     }
 
     private Credentials issue(String name, String host, Duration lifetime) throws IOException {
