@@ -32,8 +32,3 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 - A voter with an old disk stays shut out if all its peers are on hosts that had left and have returned.
 - Seen once, on a starved machine in a long upgrade: a watchlist's stream was 171 windows behind.
-
-## Files
-
-Seen. These look like valid input, and are read with no stop: counts from another start than 1970, `315153045`
-for a card payment's time that has lost its zero, and a spreadsheet's days under `src,dst,time,kind`. Numbers under `branch`, `store` or `risk` beside a date may stop the command without need.

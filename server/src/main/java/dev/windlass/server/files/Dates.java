@@ -71,7 +71,9 @@ final class Dates {
     /** A spreadsheet's day, a year with its day or its month, and the time of a card payment, which has no year. */
     private static final List<Pattern> OTHER_DIGITS = Stream.of(
                     "4[2-9][0-9]{3}",
-                    "20[0-3][0-9][0-3][0-9]{2}", "20[0-3][0-9]" + MONTH, MONTH + DAY + HOUR + "([0-5][0-9]){2}")
+                    "20[0-3][0-9][0-3][0-9]{2}",
+                    "20[0-3][0-9]" + MONTH,
+                    "(0?[1-9]|1[0-2])" + DAY + HOUR + "([0-5][0-9]){2}")
             .map(Pattern::compile)
             .toList();
 

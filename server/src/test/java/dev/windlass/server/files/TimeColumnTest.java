@@ -232,7 +232,14 @@ class TimeColumnTest {
 
     /** A spreadsheet's day, a day of the year, a month, and the time of a card payment with no year. */
     @ParameterizedTest
-    @CsvSource({"45366, ms, 1", "2024075, ms, 1", "202403, ms, 1", "0315153045, s, 1000", "1015153045, s, 1000"})
+    @CsvSource({
+        "45366, ms, 1",
+        "2024075, ms, 1",
+        "202403, ms, 1",
+        "0315153045, s, 1000",
+        "615153045, s, 1000",
+        "1015153045, s, 1000"
+    })
     void aFileOfNumbersThatAllCouldBeDatesNeedsItsUnit(String digits, String unit, long millis) throws IOException {
         List<String> alike = Collections.nCopies(20, digits);
 
