@@ -19,8 +19,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 - Seen: with windows of 1 s, `--memory 384m` and the default `--keep`, the budget `metadata` levels off at 86%, which is a lasting warning. A job with totals might be refused.
 - An export may wait for good on a node that answers but whose disk hangs. During an upgrade, so may a call to a node of 0.3.0 whose bulk connection is lost.
-- Seen: under a hold, a job without passes accepts more for a later window than its loop can run, and publishing then waits for more `--memory`. The memory budget counts later windows'
-  input too, so it can refuse the open window of a sender that holds it.
 - A standby could spin if deleting its copy fails while it lacks a commit.
 
 ## Kafka and keys

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param nextUntilBytes like {@code untilBytes}, for the next window to close, which may have more
  * @param nextClusterBytes like {@code clusterBytes}, for that window
  * @param warnings what was nearly full when all nodes were last up, for a node that becomes the coordinator while one is down
+ * @param ownUntilBytes like {@code nextUntilBytes}, for batches that have nothing for a later window. It is 0 outside a shortage.
+ * @param ownClusterBytes like {@code clusterBytes}, for those
  */
 public record Allowance(
         long incarnation,
@@ -23,4 +25,6 @@ public record Allowance(
         boolean diskIsScarce,
         long nextUntilBytes,
         long nextClusterBytes,
-        List<Room> warnings) {}
+        List<Room> warnings,
+        long ownUntilBytes,
+        long ownClusterBytes) {}

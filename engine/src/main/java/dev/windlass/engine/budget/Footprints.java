@@ -26,8 +26,9 @@ public final class Footprints {
     private final Map<Integer, Footprint> known = new HashMap<>();
     private long[] stored;
     private long toleranceBytes = Long.MAX_VALUE;
+    private long leastCapacityBytes;
 
-    private record Stored(long[] pageBytes) {}
+    private record Stored(long[] pageBytes, long leastCapacityBytes) {}
 
     public Footprints(Fibers fibers, Metadata metadata, int partitions) {
         this.fibers = fibers;
@@ -39,13 +40,25 @@ public final class Footprints {
     /** Reads the stored sizes, unless some are known. Then a failover need not wait for the metadata. */
     public void recallIfUnknown() {
         if (known.isEmpty()) {
-            stored = fibers.retry(this::read, _ -> {}).value().pageBytes();
+            Stored found = fibers.retry(this::read, _ -> {}).value();
+            stored = found.pageBytes();
+            leastCapacityBytes = found.leastCapacityBytes();
             IntStream.range(0, partitions).forEach(partition -> note(new Footprint(partition, stored[partition], 0)));
         }
     }
 
     public void note(Footprint footprint) {
         known.put(footprint.partition(), footprint);
+    }
+
+    /** Notes the pages of the smallest node that is running any partition. */
+    public void noteLeastCapacity(long bytes) {
+        leastCapacityBytes = bytes;
+    }
+
+    /** Returns what was last noted, or 0 if that is not known. */
+    public long leastCapacityBytes() {
+        return leastCapacityBytes;
     }
 
     /** Says by how much a stored size may be wrong. */
@@ -81,7 +94,7 @@ public final class Footprints {
 
     private void store(long[] sizes) {
         try {
-            read().update(_ -> new Stored(sizes));
+            read().update(_ -> new Stored(sizes, leastCapacityBytes));
             stored = sizes;
         } catch (EngineException _) {
             // The metadata is out of reach, or an earlier coordinator has written last. The next turn tries again.
@@ -89,6 +102,6 @@ public final class Footprints {
     }
 
     private Cell<Stored> read() {
-        return Cell.read(fibers, metadata, KEY, FORMAT, new Stored(new long[partitions]));
+        return Cell.read(fibers, metadata, KEY, FORMAT, new Stored(new long[partitions], 0));
     }
 }

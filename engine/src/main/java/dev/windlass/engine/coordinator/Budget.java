@@ -136,16 +136,26 @@ final class Budget {
                 : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes, this::unlessStillShort)
                         .map(besideMemory::orTighter)
                         .orElse(besideMemory);
-        shareOut(tightest, nextWindow, reports, plan);
+        // What later input needs is a guess until it runs, and the next window's sender may be what keeps it from
+        // running.
+        // So once nothing else moves, that window is judged alone. If the guess was right, the pages overflow.
+        long ownBytes = shortage == null || overload != null
+                ? 0
+                : MemoryForecast.of(layout, live, pendingBytes - laterBytes)
+                        .map(this::unlessStillShort)
+                        .map(besideMemory::orTighter)
+                        .orElse(besideMemory)
+                        .inputBytes();
+        shareOut(tightest, nextWindow, ownBytes, reports, plan);
         log();
     }
 
-    /** Returns what fits where, by the latest reports. */
-    Loads loads() {
+    /** Returns what fits where after a plan, by the latest reports. */
+    Loads loadsAfter(Plan plan) {
         Map<Integer, Long> capacities = new HashMap<>();
         liveReports()
                 .forEach((node, report) -> capacities.put(node, report.usage().pageCapacityBytes()));
-        return new Loads(footprints.all(), capacities);
+        return Loads.of(footprints.all(), capacities, plan.owners(), footprints.leastCapacityBytes());
     }
 
     /** Notes the node that the next plan would overload, if that is what keeps it from being made. */
@@ -196,6 +206,11 @@ final class Budget {
 
     private void noteFootprints(Collection<Usage> usages, Plan plan) {
         usages.forEach(usage -> usage.owned().forEach(footprints::note));
+        usages.stream()
+                .filter(usage -> !usage.owned().isEmpty())
+                .mapToLong(Usage::pageCapacityBytes)
+                .min()
+                .ifPresent(footprints::noteLeastCapacity);
         // While all members live, each reports its own sizes, and no partition has to be placed.
         if (!plan.members().stream().allMatch(roster::isLive)) {
             footprints.recallIfUnknown();
@@ -207,9 +222,11 @@ final class Budget {
                 .ifPresent(least -> footprints.setToleranceBytes(least / CAPACITY_PER_TOLERATED_BYTE / partitionsEach));
     }
 
-    private void shareOut(Forecast tightest, Forecast nextWindow, Map<Integer, Report> reports, Plan plan) {
+    private void shareOut(
+            Forecast tightest, Forecast nextWindow, long ownBytes, Map<Integer, Report> reports, Plan plan) {
         long shareBytes = Math.ceilDiv(tightest.inputBytes(), plan.ownerNodes().length);
         long nextShareBytes = Math.ceilDiv(nextWindow.inputBytes(), plan.ownerNodes().length);
+        long ownShareBytes = Math.ceilDiv(ownBytes, plan.ownerNodes().length);
         boolean diskIsScarce = forecasts.values().stream()
                 .map(Forecast::room)
                 .anyMatch(room -> room.resource() == Resource.DISK && room.deservesWarning());
@@ -225,7 +242,9 @@ final class Budget {
                         diskIsScarce,
                         report.usage().admittedBytes() + nextShareBytes,
                         nextWindow.inputBytes(),
-                        warnings)));
+                        warnings,
+                        ownBytes == 0 ? 0 : report.usage().admittedBytes() + ownShareBytes,
+                        ownBytes)));
     }
 
     /** A shortage is in the {@link FailureLog}. */

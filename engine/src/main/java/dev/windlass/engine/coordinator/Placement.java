@@ -67,7 +67,8 @@ final class Placement {
                         || quarantine.isSlow(other)
                         || damage.keepsOut(other))
                 .forEach(leaving::add);
-        Assignment assignment = new Assignment(plan, members, leaving, Copies.reportedTo(roster), budget.loads());
+        Assignment assignment =
+                new Assignment(plan, members, leaving, Copies.reportedTo(roster), budget.loadsAfter(plan));
         assignment.noteBegun(handovers);
         return assignment;
     }

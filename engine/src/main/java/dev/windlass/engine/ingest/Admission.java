@@ -99,10 +99,10 @@ public final class Admission {
         String key = submission.key();
         long window = parts.isEmpty() ? Refusals.NONE : firstWaitingWindow(submission, parts);
         long bytes = Backlog.bytesOf(parts);
-        long ownWindow = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
-        credit.require(key, window, ownWindow, bytes, backlogBytes());
+        credit.require(key, window, parts, backlogBytes());
         requireRoomForKey(key, window, parts);
         requireRoomForInput(key, window, parts);
+        requireRoomInLaterWindows(key, parts);
         keyRoom.rate().take();
         credit.spend(bytes);
     }
@@ -178,6 +178,24 @@ public final class Admission {
             outstanding.noteRefused(key, Math.max(window, firstOpen + 1), next ? 0 : Backlog.bytesOf(parts));
         }
         throw overloaded("is full of input for open windows, and has room again when one closes");
+    }
+
+    /** A job without passes runs a window whole. So no window may get more ahead of its turn than it could get as the next one. */
+    private void requireRoomInLaterWindows(String key, List<Part> parts) {
+        if (node.catalog().job().isIncremental()) {
+            return;
+        }
+        long firstOpen = node.view().progress().firstOpen();
+        long limit = NEXT_WINDOW_ROOMS * roomBytes();
+        for (Part part : parts) {
+            long window = part.firstWindow();
+            if (window > firstOpen && sum(log -> log.backlog().bytes(window)) > limit) {
+                // It will never fit, so no window gains by waiting for it.
+                outstanding.noteRefused(key, window, 0);
+                throw overloaded("has as much input for window " + window
+                        + " as a job without passes can run. Raise --memory, or add nodes");
+            }
+        }
     }
 
     private long roomBytes() {

@@ -5,6 +5,7 @@ import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.NodeContext;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +63,20 @@ public final class Credit {
 
     /**
      * Throws unless there is allowance for a batch. The last one may exceed this node's share if the cluster has room for it, since no share
-     * might ever be large enough. The batch ranks with {@code window}, and its first record is for {@code ownWindow}.
+     * might ever be large enough. The batch ranks with {@code window}.
      */
-    void require(String key, long window, long ownWindow, long bytes, long backlogBytes) {
+    void require(String key, long window, List<Part> parts, long backlogBytes) {
         long firstOpen = node.view().progress().firstOpen();
+        long bytes = Backlog.bytesOf(parts);
+        long ownWindow = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
+        boolean hasNoLaterInput = !parts.isEmpty() && parts.getLast().lastWindow() <= firstOpen;
         long spareBytes =
                 window <= firstOpen && ownWindow > firstOpen ? backlogBytes / AWAITED_BACKLOG_PER_FREE_BYTE : 0;
-        if (allowance == null || allows(allowance, window, bytes, spareBytes, backlogBytes)) {
+        if (allowance == null
+                || allows(allowance, window, bytes, spareBytes, backlogBytes)
+                || (hasNoLaterInput
+                        && admittedBytes < allowance.ownUntilBytes()
+                        && bytes <= allowance.ownClusterBytes())) {
             return;
         }
         refusedBytes = bytes + spareBytes;

@@ -34,6 +34,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that fills up warns, refuses writes, stays able to lose a node, and goes on when it is given room. */
@@ -170,6 +171,55 @@ class BudgetTest {
 
             s.clients.expect("send a record of the open window", () -> s.submit(0, 1));
         });
+    }
+
+    /** Both windows together count as more than the pages, though the job without passes needs next to nothing. */
+    @ParameterizedTest
+    @CsvSource({"1, false, 20, 12", "1, true, 13, 11", "5, true, 70, 30"})
+    void laterInputDoesNotKeepOutTheOpenWindowAndBothArePublished(
+            int nodes, boolean hasPasses, int laterBatches, int openBatches) {
+        s.nodes = nodes;
+        s.partitions = nodes;
+        s.workload = hasPasses ? s.workload : new Sums(40, 1, 2, false);
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            s.clients.writer().sayHolding(0L);
+            s.clients.expect("send the later window", () -> sendBatches(1, laterBatches));
+
+            s.clients.expect("send the open window", () -> sendBatches(0, openBatches));
+
+            s.clients.publish(1);
+            s.clients.verify(2);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aClusterWhoseStateHasOutgrownItsPagesRunsAgainAfterARestart(int nodes) {
+        s.nodes = nodes;
+        s.partitions = 8 * nodes;
+        s.workload = new Sums(Integer.MAX_VALUE, 4, 3, false);
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            s.submit(0, 100 * nodes);
+            s.clients.publish(0);
+            s.world.sleep(SETTLE_MILLIS);
+            assertThat(s.cluster.pages(0).usedBytes()).isGreaterThan(PAGE_BYTES);
+
+            for (List<Integer> restarted : List.of(List.of(status().coordinator()), s.cluster.nodes())) {
+                restarted.forEach(s.cluster::crash);
+                s.world.sleep(SETTLE_MILLIS);
+                restarted.forEach(s.cluster::start);
+
+                s.clients.publish(++nextWindow);
+                s.clients.readWhole(nextWindow);
+                s.world.sleep(SETTLE_MILLIS);
+            }
+        });
+    }
+
+    private void sendBatches(long window, int batches) {
+        IntStream.range(0, batches).forEach(_ -> s.submit(window, BATCH_RECORDS));
     }
 
     @Test

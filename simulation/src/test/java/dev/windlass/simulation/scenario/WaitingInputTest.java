@@ -52,7 +52,7 @@ class WaitingInputTest {
             s.clients.writer().sayHolding(0L);
             s.clients.expect(
                     "send what window 0 waits for",
-                    () -> IntStream.range(0, 100).forEach(_ -> s.submit(1, 500)));
+                    () -> IntStream.range(0, 100).forEach(batch -> s.submit(1 + batch % 8, 500)));
             if (restart) {
                 s.cluster.crash(0);
                 s.cluster.start(0);
@@ -61,8 +61,28 @@ class WaitingInputTest {
             s.clients.expect("send window 0", () -> IntStream.range(0, 15).forEach(_ -> s.submit(0, 500)));
 
             assertThat(s.cluster.memory(0).reservedBytes(Use.INPUT)).isLessThan(s.memoryBytes / 3);
-            s.clients.publish(1);
-            s.clients.verify(2);
+            s.clients.publish(8);
+            s.clients.verify(9);
+        });
+    }
+
+    @Test
+    void aJobWithoutPassesTakesNoMoreForALaterWindowThanForTheOpenOne() {
+        Scenario s = new Scenario(1);
+        s.nodes = 1;
+        s.partitions = 1;
+        s.memoryBytes = 1 << 20;
+        s.workload = new Sums(40, 1, 2, false);
+        s.run(() -> {
+            s.clients.writer().sayHolding(0L);
+            s.world.start(() -> IntStream.range(0, 100).forEach(_ -> s.submit(1, 500)));
+            s.world.sleep(30_000);
+
+            assertThat(s.clients.status().backlogBytes()).isBetween(s.memoryBytes / 5, s.memoryBytes / 4);
+            s.clients.expect("send to other windows", () -> {
+                s.submit(0, 500);
+                s.submit(2, 500);
+            });
         });
     }
 
