@@ -14,6 +14,15 @@ from the return. That is 3.25 s more than before after a crash, and 0.75 s less 
 [hold the window before theirs](late-behind-next-window.md), so a window can still be open when the next pause begins. A queue may meet that node too. Only a window that
 is still unpublished then, and still within its 15 s, is now allowed one detour more. Kills, single pauses and all verdicts keep 15 s.
 
+**A lag that is 9 ms too long without the wait for retries, in rounds 8092 and 8158.** The test allowed the outage and 500 ms. A coordinator saves what it knows every 400 ms, at its next tick of 100 ms.
+Its successor must take all the time since then for an outage, which gives that much grace back: 439 ms in the first run. That left nothing for publishing. A coordinator's failure now gets those 500 ms and the 150 ms that
+another test allows from a close to its result. A worker's keeps 500 ms. The whole lag was 6.3 s in both runs, and its bound stays.
+
+**A lag of 13.24 s, in round 8192.** The cut took the metadata's leader too, and the cluster was back only after 5.1 s. A batch that is refused until then may be retried 2.25 s later, at the silent node, and
+lose 6.25 s there. The test's bound of two detours assumed a shorter outage. It is now the larger of the two sums, as in `aFailureCostsNoMoreThanOneRetry`, and so changes only for outages of over 4 s.
+
+**70 s after a long gap, in `ClockJumpTest`.** The doubt lasts 60 s. Nobody watches for absent nodes in that time, so one detour follows, and we measured 66.4 s. Two bounds are now 66.95 s, and a single node's is 306.95 s where it was 330.
+
 ## Fresh rounds
 
 `NeverLateTest`, `DelayedBatchesTest` and `StarvationTest` ran on rounds 4001 to 4035, and not the 200 that we wanted, for lack of processor time. Only that run of round 4033 failed. Rounds 1005, 1014, 1061, 1126 and 2015 to 2022 pass in the tests that had failed there.
@@ -34,3 +43,6 @@ one old link holds that link's window. Nothing tells such a batch from a merged 
 
 A tester twice saw 31 s with one node on a line of 30 kB/s, which kept going absent and returning. By the code, each absence adds a wait. A client need avoid a node only until its `/health` answers,
 so it may indeed meet it each time.
+
+No chain can pass the bound, since the closer closes by a window's age before it looks at any wait. `NeverLateTest.waitsThatChainForEver…` now shows that for three windows in a row, under a paused node, stragglers
+and a batch that is never read. One link of such chains was [not needed](confirmations-in-turn.md).

@@ -12,7 +12,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Closing
 
-- Seen: lags of 31 s and 51 s on overloaded machines, which [seem to be waits that chain](bounds-on-lag-in-tests.md#waits-that-chain).
 - A queue may be late if its first batch is for the next window, and breaks off after the due time.
 
 ## Memory and jobs

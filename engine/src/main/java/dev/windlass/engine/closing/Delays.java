@@ -4,6 +4,7 @@ import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -93,7 +94,9 @@ public final class Delays {
         }
         outages.add(new Outage(start, now));
         if (outages.size() > MAX_OUTAGES) {
-            outages.removeFirst();
+            // Its time now counts against the grace and the bound, so the shortest is the one to forget.
+            outages.remove(Collections.min(
+                    outages.subList(0, MAX_OUTAGES), Comparator.comparingLong(outage -> outage.to() - outage.from())));
         }
     }
 

@@ -16,8 +16,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +57,8 @@ public final class WindowCloser {
     /** Requests that have been delayed. */
     private record AwaitingRetries() implements State {}
 
-    /** The nodes to answer the directive with that sequence. Only the windows before {@code below} were ready then. */
-    private record Confirming(long sequence, long below) implements State {}
+    /** The nodes to answer its {@linkplain #questions question}. */
+    private record Confirming() implements State {}
 
     private final NodeContext node;
     private final EngineSettings settings;
@@ -73,6 +75,13 @@ public final class WindowCloser {
     private final RetryWaits retryWaits = new RetryWaits();
     private final List<Report.Queued> newlyQueued = new ArrayList<>();
     private final Map<Integer, List<Report.Queued>> lastQueued = new HashMap<>();
+
+    /**
+     * The sequences of the directives that have asked the nodes to confirm. The windows before each key have awaited no retry
+     * since. A window is asked for as soon as it is ready, or it would wait for all that arrives until the earlier ones close.
+     */
+    private final NavigableMap<Long, Long> questions = new TreeMap<>();
+
     private State state;
     private long now;
     private long clusterTime;
@@ -139,17 +148,25 @@ public final class WindowCloser {
         }
         long overdue = Math.clamp(agedBelow(boundMillis), firstOpen, due);
         long ready = firstAwaitingRetries(overdue, due);
-        if (ready == overdue) {
-            state = new AwaitingRetries();
-        } else if (!(state instanceof Confirming asked) || asked.below() <= overdue) {
-            state = new Confirming(observer.probe(), ready);
-        } else {
-            long confirmed = Math.min(Math.min(ready, asked.below()), confirmedBelow(present, asked.sequence()));
-            if (confirmed > overdue) {
-                return close(firstOpen, firstHeld, confirmed);
+        state = ready == overdue ? new AwaitingRetries() : new Confirming();
+        askFor(overdue, ready);
+        long below = overdue;
+        for (var question : questions.entrySet()) {
+            below = Math.clamp(confirmedBelow(present, question.getValue()), below, question.getKey());
+            if (below < question.getKey()) {
+                break;
             }
         }
-        return overdue > firstOpen ? close(firstOpen, firstHeld, overdue) : List.of();
+        return below > firstOpen ? close(firstOpen, firstHeld, below) : List.of();
+    }
+
+    /** Leaves a question for each of these windows, and none for any other. */
+    private void askFor(long from, long below) {
+        Map.Entry<Long, Long> covering = questions.ceilingEntry(below);
+        questions.keySet().removeIf(askedBelow -> askedBelow <= from || askedBelow >= below);
+        if (from < below) {
+            questions.put(below, covering == null ? observer.probe() : covering.getValue());
+        }
     }
 
     /** Says why a window is open although its grace is over. */
@@ -273,6 +290,7 @@ public final class WindowCloser {
 
     private List<Close> stay(State next) {
         state = next;
+        questions.clear();
         return List.of();
     }
 

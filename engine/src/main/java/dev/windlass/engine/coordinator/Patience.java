@@ -30,7 +30,7 @@ final class Patience {
     /** Spans several windows, since a cluster is often busy only as one closes. */
     private static final int STEADY_AFTER_ROUNDS = 1_200;
 
-    private static final int MIN_WITNESSES = 3;
+    static final int MIN_WITNESSES = 3;
     private static final int NODES_PER_WITNESS = 10;
 
     /** A node that was away for this much longer than it was waited for has failed, and was not just starved. */
@@ -122,6 +122,11 @@ final class Patience {
             lastSilences.put(node, new Silence((int) silentRounds, round.getAsLong() - ageRounds));
             weighSilences();
         }
+    }
+
+    /** Tells whether a silence that ended some rounds ago is long and recent enough to count. */
+    static boolean isSignOfStarvation(long silentRounds, long ageRounds) {
+        return ageRounds < MAX_MEMORY_ROUNDS && factorFor((int) silentRounds) > 1;
     }
 
     /** The longer that starvation has lasted, the longer it is remembered. So one hiccup is soon forgotten. */

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +115,7 @@ final class Quarantine {
                 keepScore(
                         node,
                         known,
+                        node != self || doOthersStall(live) ? roster.patience().factor() : 1,
                         !excused.contains(node) && suspects.containsKey(node) && canSpare(node, live.keySet()));
             }
         }
@@ -128,15 +130,26 @@ final class Quarantine {
     }
 
     /** A coordinator that is slow makes few rounds and finds all others late, and neither may count in its own favour. */
-    private void keepScore(int node, Case known, boolean looksSlow) {
+    private void keepScore(int node, Case known, int patience, boolean looksSlow) {
         // A longer gap between two rounds is one pause or an outage of the metadata store, and no sign of slowness.
         long mostRounds = Math.ceilDiv(Probe.LIMIT_MILLIS, Directive.roundMillis(roster.lineup()));
         long rounds = node == self ? Math.min(sinceLastRound.elapsed(), mostRounds) : 1;
         known.score = Math.max(0, known.score + (looksSlow ? rounds : -rounds));
-        long limit = tolerance.next() * (node == self ? 1 : roster.patience().factor());
-        if (looksSlow && known.score > limit) {
+        if (looksSlow && known.score > tolerance.next() * patience) {
             findSlow(suspect(node).orElseThrow());
         }
+    }
+
+    /** What the others have timed themselves shows that the cluster is starved, and not just this node. */
+    private boolean doOthersStall(Map<Integer, Timings> live) {
+        long roundMillis = Directive.roundMillis(roster.lineup());
+        return live.entrySet().stream()
+                        .filter(other -> other.getKey() != self)
+                        .flatMap(other -> Stream.ofNullable(other.getValue().lastStall()))
+                        .filter(stall -> Patience.isSignOfStarvation(
+                                stall.millis() / roundMillis, stall.ageMillis() / roundMillis))
+                        .count()
+                >= Patience.MIN_WITNESSES - 1;
     }
 
     private void holdTrial(int node, Case known, Timings own, Set<Integer> live) {

@@ -25,6 +25,16 @@ class DelaysTest {
     }
 
     @Test
+    void manyShortOutagesDoNotMakeALongOneCountAsTimeInWhichIngestWasUp() {
+        delays.noteOutage(10_000, 600_000);
+        for (long from = 600_100; from < 620_000; from += 200) {
+            delays.noteOutage(from, from + 100);
+        }
+
+        assertThat(delays.upSince(620_000, 20_000)).isLessThan(10_000);
+    }
+
+    @Test
     void onlyARefusedClientPortSparesTheTimeOut() {
         Absence absence = new Absence(3, 64_000, NEVER, NEVER);
         delays.noteAbsence(absence);

@@ -6,6 +6,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.protocol.Retries;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Neither a clock that jumps nor an old message about the time gets an honest record rejected. */
 class ClockJumpTest {
     private static final long TWO_DAYS_MILLIS = Duration.ofDays(2).toMillis();
+    private static final long START_AND_PUBLISH_MILLIS = 100 + 600;
 
     private Scenario s = new Scenario(1);
 
@@ -100,13 +102,13 @@ class ClockJumpTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,50,0", "3,50,0", "3,2880,40", "1,2880,300"})
-    void afterAGapWindowsCloseAtOnceUnlessItIsLong(int nodes, int gapMinutes, int waitSeconds) {
+    @CsvSource({"1,50,0", "3,50,0", "3,2880,60", "1,2880,300"})
+    void afterAGapWindowsCloseAtOnceUnlessItIsLong(int nodes, int gapMinutes, int doubtSeconds) {
         run(nodes, () -> {
             long gapMillis = gapMinutes * 60_000L;
             long present = s.cluster.settings().windowOf(s.clients.watermark().now() + gapMillis);
             restartWithClockErrors(gapMillis);
-            s.world.sleep(waitSeconds * 1_000L);
+            sleepThroughDoubt(doubtSeconds);
 
             assertThat(s.cluster.engine(0).status().published()).isGreaterThan(present);
         });
@@ -119,7 +121,7 @@ class ClockJumpTest {
             assertThatARecordOfNowIsAccepted();
 
             restartWithClockErrors(TWO_DAYS_MILLIS);
-            s.world.sleep(40_000);
+            sleepThroughDoubt(60);
 
             assertThat(s.cluster.engine(0).status().published()).isGreaterThan(first + s.keptWindows);
             assertThat(s.cluster.nodes())
@@ -220,6 +222,11 @@ class ClockJumpTest {
         s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
         setClockErrors(millis);
         s.world.sleep(30_000);
+    }
+
+    /** Nobody watches for absent nodes during the doubt, so one detour follows it. 30 s have passed since the restart. */
+    private void sleepThroughDoubt(int seconds) {
+        s.world.sleep(Math.max(0, seconds * 1_000L + Retries.DETOUR_MILLIS + START_AND_PUBLISH_MILLIS - 30_000));
     }
 
     private void run(int nodes, Runnable script) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineException;
@@ -227,6 +228,26 @@ class DelayedBatchesTest {
                             s.cluster.settings().windowOf(s.clients.watermark().now() - 20_000));
             producer.join();
             assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    /** The second upload begins seconds after the window is due, while the one before still waits for the first upload. */
+    @Test
+    void aWindowWaitsForNoUploadThatBeganAfterItWasReady() {
+        Scenario s = onWallClock(1);
+        s.run(() -> {
+            long window = s.cluster.settings().windowOf(s.clients.watermark().now()) + 1;
+            BatchArrival first = s.cluster.engine(1).expectBatch("first");
+            s.world.sleep(6_000);
+            try (var _ = s.cluster.engine(2).expectBatch("second")) {
+                s.world.sleep(1_000);
+                Rows none = new Rows(s.cluster.plan().inputWidth());
+                first.submit(new Submission("first", 1, none, new byte[0]));
+                first.close();
+                s.world.sleep(1_000);
+
+                assertThat(s.clients.status().firstOpenWindow()).isGreaterThan(window);
+            }
         });
     }
 

@@ -41,6 +41,12 @@ class NeverLateTest {
 
     private static final int PUBLISH_MILLIS = 600;
 
+    /** Of that, the time from a close with no wait to the result. */
+    private static final int RUN_MILLIS = 150;
+
+    /** A coordinator saves every 400 ms, at its next tick of 100 ms. Its successor cannot know that ingest was up since. */
+    private static final int UNSAVED_MILLIS = 500;
+
     /** For so long after a window is due, {@link #straggle} sends batches for it. */
     private static final int STRAGGLING_MILLIS = 12_000;
 
@@ -112,9 +118,22 @@ class NeverLateTest {
         });
     }
 
-    /** A batch that has lost one detour may head a queue, whose next batch may be the first of its sender's to meet the node. */
-    private static long boundAfterDelayedBatches(Failure failure, int beforeDueMillis) {
-        return failure == Failure.CRASH ? 10_000 : beforeDueMillis + 2 * DETOUR_MILLIS + PUBLISH_MILLIS;
+    /**
+     * A batch that has lost one detour may head a queue, whose next batch may be the first of its sender's to meet the node. So
+     * may the retry of a batch that was refused until the cluster was back.
+     */
+    private long boundAfterDelayedBatches(Failure failure, int beforeDueMillis) {
+        if (failure == Failure.CRASH) {
+            return 10_000;
+        }
+        long sentBy = Math.max(beforeDueMillis + DETOUR_MILLIS, recoveryMillis() - beforeDueMillis + RETRY_MILLIS);
+        return sentBy + DETOUR_MILLIS + PUBLISH_MILLIS;
+    }
+
+    private long recoveryMillis() {
+        return s.clients.status().failures().stream()
+                .flatMap(failure -> Stream.ofNullable(failure.cost().recoveryMillis()))
+                .reduce(0L, Math::max);
     }
 
     static Stream<Arguments> failuresAndSeeds() {
@@ -160,7 +179,8 @@ class NeverLateTest {
                             + (timedOut
                                     ? downMillis - beforeDueMillis + RETRY_MILLIS + DETOUR_MILLIS
                                     : Math.max(failure.retryMillis, downMillis)));
-            assertThat(lagWithoutRetryWaitMillis()).isLessThan(Math.max(downMillis, 1_000) + 500);
+            assertThat(lagWithoutRetryWaitMillis())
+                    .isLessThan(Math.max(downMillis, 1_000) + (ofCoordinator ? UNSAVED_MILLIS + RUN_MILLIS : 500));
         });
     }
 
@@ -499,6 +519,29 @@ class NeverLateTest {
         });
     }
 
+    /** A node is gone, stragglers keep coming, and one batch is turned away again and again. Each wait leads to the next. */
+    @Test
+    void waitsThatChainForEverTakeNoWindowPast90Seconds() {
+        run(() -> {
+            strike(Failure.PAUSE, due - 15_000, false);
+            long firstEnd = end;
+            s.world.start(() -> {
+                while (true) {
+                    s.cluster.process(2).start(() -> s.cluster.engine(2).notePushBack("never read"));
+                    s.world.start(() -> s.clients.writer().submitAt(now(), Math.min(now(), firstEnd - 1)));
+                    s.world.sleep(1_000);
+                }
+            });
+            for (int turn = 0; turn < 3; turn++) {
+                sleepUntil(end + 80_000);
+                assertThat(lagMillis() + GRACE_MILLIS).isBetween(85_000L, 85_000L + PUBLISH_MILLIS);
+                window++;
+                end += s.windowMillis;
+                due += s.windowMillis;
+            }
+        });
+    }
+
     /** The coordinator does not miss a node for so short a time. The node takes a moment to read what has arrived. */
     @Test
     void aBatchThatWaitsOutAShortPauseIsNotLate() {
@@ -524,7 +567,7 @@ class NeverLateTest {
 
             assertThat(s.clients.status().coordinator()).isNotEqualTo(coordinator);
             assertThat(s.clients.status().epoch()).isEqualTo(epochAtStrike);
-            assertThat(lagWithoutRetryWaitMillis()).isLessThan(150);
+            assertThat(lagWithoutRetryWaitMillis()).isLessThan(RUN_MILLIS);
         });
     }
 

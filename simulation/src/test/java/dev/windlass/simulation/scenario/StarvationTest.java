@@ -104,6 +104,30 @@ class StarvationTest {
         });
     }
 
+    /** A pause stays in the others' timings for seconds, and a second one follows while it does. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aStarvedCoordinatorDoesNotTakeItsOwnPausesForSlowness(int seed) {
+        Scenario s = new Scenario(seed);
+        s.nodes = 7;
+        s.run(() -> {
+            int coordinator = s.clients.status().coordinator();
+            for (int other = 4; other < s.nodes; other++) {
+                pause(s, s.cluster.process(other), 4_000);
+                s.world.sleep(4_500);
+            }
+            for (int turn = 0; turn < 2; turn++) {
+                pause(s, s.cluster.process(coordinator), 3_000);
+                s.world.sleep(5_000);
+            }
+            s.world.sleep(3_000);
+
+            ClusterStatus after = statusOfCoordinator(s);
+            assertThat(after.nodes()).allMatch(node -> node.slow() == null);
+            assertThat(after.coordinator()).isEqualTo(coordinator);
+        });
+    }
+
     private static void pause(Scenario s, NodeProcess process, int millis) {
         process.pause();
         s.world.after(millis * 1_000L, process::resume);
