@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows, and which to ask next. Safe for use by many threads. */
@@ -69,6 +70,14 @@ final class Nodes {
         nodes.remove(best);
         nodes.add(best);
         return new Choice(best, Duration.ofNanos(Math.max(0, best.notBeforeNanos - now)));
+    }
+
+    /**
+     * Tells whether a call may go on to other nodes, after it has found strangers at some addresses. The cluster must have listed those, so
+     * that they are nodes that have left it. If they are most of its nodes, it has been replaced itself.
+     */
+    synchronized boolean canDoWithout(Set<Node> strangers) {
+        return strangers.stream().allMatch(node -> node.wasListed) && 2 * strangers.size() <= nodes.size();
     }
 
     synchronized void leaveAlone(Node node, Duration retryAfter) {

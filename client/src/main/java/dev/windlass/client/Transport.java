@@ -11,10 +11,12 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends a call again and again, to one node after another, until it has an answer or patience runs out. */
 final class Transport implements AutoCloseable {
+    private static final String CLUSTER = "Windlass-Cluster";
+    private static final int OTHER_CLUSTER = 412;
     private static final int OVERLOADED = 429;
 
     /** 408 ends a body that came too slowly. 502 and 504 come from a proxy whose node is gone. */
@@ -48,8 +52,8 @@ final class Transport implements AutoCloseable {
     private final Login login;
     private final HttpClient http;
     private final FailedNodes failed;
+    private final AtomicReference<@Nullable String> clusterId = new AtomicReference<>();
     private volatile boolean closing;
-    private volatile @Nullable String clusterId;
 
     Transport(Nodes nodes, ClientOptions options) {
         this.nodes = nodes;
@@ -60,7 +64,24 @@ final class Transport implements AutoCloseable {
     }
 
     void stayWith(String id) {
-        clusterId = id;
+        clusterId.set(id);
+    }
+
+    /** Keeps to the cluster that answers first. What it has acknowledged is in no other, so one client must not mix two. */
+    void noteAnswerOf(String id) {
+        String own = clusterId.compareAndExchange(null, id);
+        if (own != null && !own.equals(id)) {
+            throw otherCluster("A node", "This is cluster " + id);
+        }
+    }
+
+    private static WindlassException otherCluster(Object node, String detail) {
+        return new WindlassException(
+                OTHER_CLUSTER,
+                node
+                        + " is in another cluster than the one that this client began with. After a restore, start anew, and"
+                        + " send again what came after the backup. " + detail,
+                null);
     }
 
     /** Returns the reply as a record. One that is cut short is asked for again. */
@@ -115,6 +136,7 @@ final class Transport implements AutoCloseable {
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         String refusal = null;
         boolean mayBeStored = false;
+        Set<Nodes.Node> strangers = new HashSet<>();
         Nodes.Choice choice = nodes.choose(failed, null);
         Duration pause = choice.delay();
         while (true) {
@@ -136,10 +158,13 @@ final class Transport implements AutoCloseable {
                 failed.noteAnswer(node.url);
                 nodes.leaveAlone(node, retryAfter);
                 if (response.statusCode() / 100 == 2) {
+                    requireOwnCluster(response);
                     return reader.read(response);
                 }
                 failure = detail(response.statusCode(), body);
-                if (!ASK_AGAIN.contains(response.statusCode())) {
+                if (response.statusCode() == OTHER_CLUSTER) {
+                    passOver(node, strangers, otherCluster(node.url, failure));
+                } else if (!ASK_AGAIN.contains(response.statusCode())) {
                     throw mayBeStored && call.isBatch() && OF_ONE_ATTEMPT.contains(response.statusCode())
                             ? WindlassException.afterUnansweredAttempt(failure)
                             : new WindlassException(response.statusCode(), failure, null);
@@ -150,7 +175,8 @@ final class Transport implements AutoCloseable {
                 // Overload is the whole cluster's, so another node would only be more of it.
                 pause = response.statusCode() == OVERLOADED ? longer(pause, retryAfter) : pause;
             } catch (IOException e) {
-                failure = describe(e, node.url);
+                distrustIn(e, node.url).ifPresent(distrust -> passOver(node, strangers, distrust));
+                failure = e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage());
                 failed.noteFailure(node.url, e);
                 mayBeStored |= !(e instanceof ConnectException);
                 attempt += e instanceof ConnectException ? 0 : 1;
@@ -165,11 +191,29 @@ final class Transport implements AutoCloseable {
         }
     }
 
+    private void requireOwnCluster(HttpResponse<InputStream> response) throws IOException {
+        try {
+            response.headers().firstValue(CLUSTER).ifPresent(this::noteAnswerOf);
+        } catch (WindlassException e) {
+            response.body().close();
+            throw e;
+        }
+    }
+
+    /** The address of a node that has left may have gone to another cluster, as for a drill. */
+    private void passOver(Nodes.Node node, Set<Nodes.Node> strangers, WindlassException otherwise) {
+        strangers.add(node);
+        if (!nodes.canDoWithout(strangers)) {
+            throw otherwise;
+        }
+        failed.noteFailure(node.url, new IOException(otherwise));
+    }
+
     private HttpResponse<InputStream> send(Call call, URI url, Duration timeout, Predicate<URI> isAtWork)
             throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.target()));
         call.headers().forEach(request::header);
-        Optional.ofNullable(clusterId).ifPresent(id -> request.header("Windlass-Cluster", id));
+        Optional.ofNullable(clusterId.get()).ifPresent(id -> request.header(CLUSTER, id));
         byte[] body = call.body();
         WatchedUpload upload = new WatchedUpload(body == null ? new byte[0] : body);
         request.method(call.method(), body == null ? BodyPublishers.noBody() : upload);
@@ -203,17 +247,16 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    /** Returns why an attempt failed, or throws if asking again cannot help. */
-    private static String describe(IOException failure, URI url) {
+    private static Optional<WindlassException> distrustIn(IOException failure, URI url) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof CertificateException) {
-                throw new WindlassException(
+                return Optional.of(new WindlassException(
                         WindlassException.NO_ANSWER,
                         url + " is not trusted (see WINDLASS_CA): " + cause.getMessage(),
-                        failure);
+                        failure));
             }
         }
-        return failure instanceof ConnectException ? "cannot connect" : String.valueOf(failure.getMessage());
+        return Optional.empty();
     }
 
     private static Duration longer(Duration one, Duration other) {

@@ -42,7 +42,7 @@ public final class WatchFeed implements AutoCloseable {
     private final Call call;
     private @Nullable BufferedReader stream;
     private @Nullable Long position;
-    private final Map<String, String> identity = new HashMap<>();
+    private @Nullable String listNumber;
 
     WatchFeed(Transport transport, Call call, @Nullable Long fromWindow) {
         this.transport = transport;
@@ -88,16 +88,7 @@ public final class WatchFeed implements AutoCloseable {
             if (stream == null) {
                 HttpResponse<InputStream> reply = transport.stream(call.with("window", position));
                 stream = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
-                requireSame(
-                        reply,
-                        "Windlass-Cluster",
-                        HttpURLConnection.HTTP_PRECON_FAILED,
-                        "Another cluster has taken the address. If it is restored, follow the list again from after the backup's window");
-                requireSame(
-                        reply,
-                        "Windlass-Watchlist",
-                        HttpURLConnection.HTTP_NOT_FOUND,
-                        "The watchlist was deleted, and another has its name");
+                reply.headers().firstValue("Windlass-Watchlist").ifPresent(this::requireSameList);
             }
             try {
                 return parse(readBlock(stream));
@@ -107,15 +98,14 @@ public final class WatchFeed implements AutoCloseable {
         }
     }
 
-    /** A node of release 0.3.0 sends neither header, and sets the numbers of all lists to 0 when it changes any. */
-    private void requireSame(HttpResponse<?> reply, String header, int status, String otherwise) {
-        reply.headers().firstValue(header).ifPresent(found -> {
-            if (!found.equals("0") && !found.equals(identity.getOrDefault(header, found))) {
-                close();
-                throw new WindlassException(status, otherwise, null);
-            }
-            identity.put(header, found);
-        });
+    /** A node of release 0.3.0 sends no number, and sets the numbers of all lists to 0 when it changes any. */
+    private void requireSameList(String found) {
+        if (!found.equals("0") && listNumber != null && !found.equals(listNumber)) {
+            close();
+            throw new WindlassException(
+                    HttpURLConnection.HTTP_NOT_FOUND, "The watchlist was deleted, and another has its name", null);
+        }
+        listNumber = found;
     }
 
     private Optional<Event> parse(Map<String, String> block) {

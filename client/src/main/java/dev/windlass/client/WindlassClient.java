@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -58,6 +59,8 @@ public final class WindlassClient implements AutoCloseable {
         if (status.windowMs() < 1) {
             throw new WindlassException(WindlassException.NO_ANSWER, "The status is not from a Windlass node", null);
         }
+        // A node of release 0.3.0 names its cluster only here.
+        Optional.ofNullable(status.clusterId()).ifPresent(transport::noteAnswerOf);
         nodes.learn(status.nodes().stream()
                 .filter(node -> !"retired".equals(node.state()))
                 .map(Status.Node::url)
@@ -67,8 +70,8 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     /**
-     * Has batches, holds and watermarks refused with a 412 from now on, unless the cluster has this {@link Status#clusterId}.
-     * That keeps retries out of a new cluster that takes the address.
+     * Has calls refused with a 412 from now on, unless the cluster has this {@link Status#clusterId}. Without this call, the
+     * client keeps to the cluster that answers it first.
      */
     public void stayWith(String clusterId) {
         transport.stayWith(clusterId);

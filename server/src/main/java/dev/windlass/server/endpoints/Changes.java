@@ -10,11 +10,11 @@ import java.io.IOException;
 import java.util.Optional;
 
 /** Keeps a request that its client has given up from changing anything: see {@link Requester}. */
-public record Changes(Backend backend) {
+record Changes(Backend backend) {
     private static final String ATTEMPT = "Windlass-Attempt";
 
     /** It has no effect on a call that changes nothing, or whose change can only go one way. */
-    public Route guarding(Route route) {
+    Route guarding(Route route) {
         if (route.method().equals("GET")) {
             return route;
         }

@@ -58,7 +58,6 @@ public final class Routes {
 
         Ingest ingest = new Ingest(backend);
         Control control = new Control(backend);
-        SameCluster sameCluster = new SameCluster(backend);
         Holding holding = new Holding(backend);
         Windows windows = new Windows(backend, waits);
         Accounts accounts = new Accounts(backend);
@@ -76,22 +75,20 @@ public final class Routes {
                 get("/openapi.json", PUBLIC, pages, Pages::openApi),
                 get("/health", PUBLIC, probes, new Health(backend)::answer),
                 get("/metrics", ANY_ROLE, controls, control::metrics),
-                post("/v1/links", INGEST, writes, sameCluster.guarding(ingest::links))
+                post("/v1/links", INGEST, writes, ingest::links)
                         .taking("until", "denied")
                         .withBody(),
-                post("/v1/records", INGEST, writes, sameCluster.guarding(ingest::records))
+                post("/v1/records", INGEST, writes, ingest::records)
                         .taking("until")
                         .withBody(),
-                get("/v1/keys/{key}", INGEST, lookups, sameCluster.guarding(new Turns(backend)::describe)),
+                get("/v1/keys/{key}", INGEST, lookups, new Turns(backend)::describe),
                 get("/v1/job", ANY_ROLE, controls, jobs::describe),
                 post("/v1/job/cancel", ADMIN, controls, jobs::cancel),
                 post("/v1/job/resume", ADMIN, controls, jobs::resume),
                 get("/v1/stores/{store}", READ, exports, jobs::export).taking("window", "at"),
                 get("/v1/stores/{store}/entry", READ, reads, jobs::entry).taking(jobs::entryParameters),
-                post("/v1/watermark", INGEST, controls, sameCluster.guarding(control::watermark))
-                        .withBody(),
-                post("/v1/holds/{name}", INGEST, controls, sameCluster.guarding(holding::hold))
-                        .taking("time", "ttl"),
+                post("/v1/watermark", INGEST, controls, control::watermark).withBody(),
+                post("/v1/holds/{name}", INGEST, controls, holding::hold).taking("time", "ttl"),
                 delete("/v1/holds/{name}", INGEST, controls, holding::release),
                 post("/v1/clock", ADMIN, controls, control::clock).withBody(),
                 get("/v1/status", ANY_ROLE, controls, control::status),
@@ -105,7 +102,7 @@ public final class Routes {
                         .taking("window", "at", "wait"),
                 get("/v1/windows/{window}", ANY_ROLE, descriptions, windows::numbered)
                         .taking("window", "at", "wait"),
-                get("/v1/events", ANY_ROLE, waits, sameCluster.guarding(new Events(backend, windows)::stream))
+                get("/v1/events", ANY_ROLE, waits, new Events(backend, windows)::stream)
                         .taking("window", "at"),
                 get("/v1/accounts/{account}", READ, lookups, accounts::one)
                         .taking("window", "at")
@@ -136,7 +133,7 @@ public final class Routes {
                 post("/v1/watchlists/{name}/owner", ADMIN, lists, watching::handOver)
                         .withBody(),
                 delete("/v1/watchlists/{name}", OWN_LISTS, lists, watching::delete),
-                get("/v1/watchlists/{name}/events", READ, watchers, sameCluster.guarding(watching::events))
+                get("/v1/watchlists/{name}/events", READ, watchers, watching::events)
                         .taking("window", "at"),
                 get("/v1/backup", ADMIN, backups, backup::describe).taking("window", "at"),
                 get("/v1/backup/partitions/{partition}", ADMIN, backups, backup::page)
@@ -160,7 +157,15 @@ public final class Routes {
                 get("/v1/windows/{window}/links", READ, exports, export::links).taking("window", "at"),
                 get("/v1/windows/{window}/merges", READ, exports, export::merges)
                         .taking("window", "at"));
-        return routes.map(new Changes(backend)::guarding).toList();
+        return guarded(backend, routes.toList());
+    }
+
+    /** Returns routes that take no call which was given up, or was meant for another cluster. */
+    public static List<Route> guarded(Backend backend, List<Route> routes) {
+        return routes.stream()
+                .map(new Changes(backend)::guarding)
+                .map(new SameCluster(backend)::guarding)
+                .toList();
     }
 
     private static Route get(String pattern, Access access, Lane lane, Endpoint endpoint) {

@@ -1,26 +1,31 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Keeps a sender that waits out an outage from writing to a new cluster that has taken the address, as for a restore, and a reader from resuming there. */
+/** Keeps a client that waits out an outage from going on in a new cluster that has taken the address, as for a restore or a drill. */
 record SameCluster(Backend backend) {
-    static final String HEADER = "Windlass-Cluster";
+    private static final String HEADER = "Windlass-Cluster";
 
     /** Returns the cluster's id, unless this node has yet to learn it. */
     Optional<String> id() {
         return backend.node().identity().get().map(UUID::toString);
     }
 
-    /** Returns an endpoint that refuses a call which names another cluster. */
-    Route.Endpoint guarding(Route.Endpoint endpoint) {
-        return (call, reply) -> {
+    /** Returns a route that refuses a call which names another cluster, and names this one in its replies. */
+    Route guarding(Route route) {
+        if (route.access() == Access.PUBLIC) {
+            return route;
+        }
+        return route.answeredBy((call, reply) -> {
             require(call);
-            endpoint.answer(call, reply);
-        };
+            id().ifPresent(id -> reply.header(HEADER, id));
+            route.endpoint().answer(call, reply);
+        });
     }
 
     private void require(Call call) {

@@ -82,9 +82,8 @@ final class WatchEvents {
         long first = EventStream.askedStart(backend, call).orElseGet(backend::firstUnpublished);
         birth = currentBirth();
         call.room().take(REPLY_BUFFER_BYTES);
-        // By these a reader that resumes can tell that it has the same list.
+        // By this a reader that resumes can tell that it has the same list.
         reply.header("Windlass-Watchlist", Long.toString(birth));
-        new SameCluster(backend).id().ifPresent(id -> reply.header(SameCluster.HEADER, id));
         EventStream events = new EventStream(reply);
         events.progress(first - 1);
         events.follow(first, window -> sendFrom(window, events));

@@ -19,7 +19,6 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.endpoints.Backend;
-import dev.windlass.server.endpoints.Changes;
 import dev.windlass.server.endpoints.DiskOutage;
 import dev.windlass.server.endpoints.Routes;
 import dev.windlass.server.endpoints.Services;
@@ -259,8 +258,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     private void serveHttp(NodeConfig config, Backend backend, Capacity capacity, Optional<NodeSecurity> security) {
         List<Route> routes = new ArrayList<>(Routes.of(backend));
-        security.ifPresent(secured ->
-                secured.routes().stream().map(new Changes(backend)::guarding).forEach(routes::add));
+        security.ifPresent(secured -> routes.addAll(Routes.guarded(backend, secured.routes())));
         DiskOutage outage = new DiskOutage(config);
         routes.replaceAll(outage::explaining);
         Guard guard = outage.explaining(security.isPresent() ? security.get() : Guard.OPEN);

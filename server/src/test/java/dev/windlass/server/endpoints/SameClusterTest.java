@@ -29,15 +29,25 @@ class SameClusterTest extends ServedInMemory {
 
         post(target, type, body, UUID.randomUUID().toString()).problem(412, id);
         assertThat(post(target, type, body, id).status()).isEqualTo(200);
+        assertThat(node.send(node.request("/v1/job"), BodyHandlers.discarding())
+                        .headers()
+                        .firstValue("Windlass-Cluster"))
+                .contains(id);
     }
 
     @Test
-    void aReaderThatNamesAnotherClusterCannotResumeAStream() throws IOException {
+    void aReaderThatNamesAnotherClusterGetsNoAnswerAndCannotResumeAStream() throws IOException {
         Backend backend = serve(ComponentsJob.CONTRACTION);
         backend.attach(engine);
         backend.node().identity().bind(UUID.randomUUID(), "The test");
 
-        for (String target : List.of("/v1/events", "/v1/watchlists/case/events")) {
+        for (String target : List.of(
+                "/v1/events",
+                "/v1/watchlists/case/events",
+                "/v1/status",
+                "/v1/accounts/1",
+                "/v1/windows/latest",
+                "/v1/labels")) {
             var reply = node.send(node.request(target).header("Windlass-Cluster", "another"), BodyHandlers.ofLines());
             reply.body().close();
             assertThat(reply.statusCode()).isEqualTo(412);
