@@ -15,5 +15,5 @@ A low quantile was the first idea. It would never move on a topic where a good s
 
 **Tests.** `KafkaSourceTest.aRunFromAFastClockInAHistoryMakesNothingLate`, and in `WatermarkTest` the three on the tip and the firm time.
 
-**Cost.** In a backlog, windows close up to 10,000 links of each partition later. On a busy live topic they close about two looks later, 0.2 s. A run of 8,000 or more,
-or one that nothing follows yet, cannot be told from the truth.
+**Cost.** In a backlog, windows close up to 10,000 links of each partition later. On a busy live topic they close about two looks later, 0.2 s. A run of 8,000 or more [took another fix](kafka-long-run-from-a-fast-clock.md).
+One that nothing follows yet cannot be told from the truth.

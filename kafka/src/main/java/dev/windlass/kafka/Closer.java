@@ -81,6 +81,11 @@ final class Closer {
         return cluster;
     }
 
+    /** Returns the time before which links were late at the last look. */
+    long openFrom() {
+        return cluster.startOf(Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L));
+    }
+
     ClusterClock clock() {
         return clock;
     }

@@ -6,8 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** One partition under one leader: its bookmark, and the records fetched from there on. */
 final class Feed {
@@ -26,7 +28,7 @@ final class Feed {
 
     private final TopicPartition partition;
     private final LeaderLog log;
-    private final RecentTimes recentTimes = new RecentTimes();
+    private final FirmTime firmTime;
     private final OwedLetters owed;
     private Bookmark bookmark;
     private Position position;
@@ -34,16 +36,21 @@ final class Feed {
     private boolean ended;
 
     /** The bookmark must be {@linkplain Bookmark#in in} the log. */
-    Feed(TopicPartition partition, LeaderLog log, Bookmark bookmark, OwedLetters.Shelf shelf) {
+    Feed(TopicPartition partition, LeaderLog log, Bookmark bookmark, OwedLetters.Shelf shelf, Duration grace) {
         this.partition = partition;
         this.log = log;
         this.bookmark = bookmark;
         position = bookmark.position();
+        firmTime = new FirmTime(bookmark.times(), grace.toMillis());
         owed = new OwedLetters(bookmark.debt(), shelf);
     }
 
     int partition() {
         return partition.partition();
+    }
+
+    FirmTime firmTime() {
+        return firmTime;
     }
 
     Bookmark bookmark() {
@@ -132,9 +139,19 @@ final class Feed {
     }
 
     /** Takes a time that the partition has reached by what its undelivered records show. */
-    void noteReached(long time) {
-        bookmark = bookmark.withTimes(
-                bookmark.times().withFirm(Math.max(bookmark.times().firm(), time)));
+    void noteReached(long time, @Nullable Leap leap) {
+        firmTime.raise(time, leap);
+        takeFirmTime();
+    }
+
+    /** Takes what the check of a leap has found. */
+    void noteChecked(Map<Long, Long> lastOffsets) {
+        firmTime.endCheck(lastOffsets);
+        takeFirmTime();
+    }
+
+    private void takeFirmTime() {
+        bookmark = bookmark.withTimes(bookmark.times().withFirm(firmTime.at(bookmark.offset())));
     }
 
     /** Takes a time that holds the window of every undelivered link that a producer had kept back. */
@@ -157,7 +174,7 @@ final class Feed {
     }
 
     /** Moves on past the oldest batch, which has its verdict. */
-    void settle(Delivery.Outcome outcome) {
+    void settle(Delivery.Outcome outcome, long nowMillis) {
         List<ConsumerRecord<byte[], byte[]>> records = parcels.removeFirst().records();
         bytes -= records.stream().mapToLong(Feed::bytesOf).sum();
         Delivery.Judgement judgement = outcome.judgement();
@@ -165,11 +182,10 @@ final class Feed {
             owed.add(judgement.letters(), outcome.posting().attempt());
         }
         Times times = bookmark.times().after(judgement.shownTimes()).counting(judgement.links());
-        bookmark = bookmark.settling(
-                        times.withFirm(recentTimes.add(judgement.shownTimes()).orElse(times.firm())),
-                        Judged.Range.markOf(records),
-                        judgement.rejected())
+        bookmark = bookmark.settling(times, Judged.Range.markOf(records), judgement.rejected())
                 .owing(owed.debt());
+        firmTime.add(judgement.shownTimes(), nowMillis);
+        takeFirmTime();
         pack();
     }
 

@@ -262,7 +262,14 @@ final class Feeds implements ConsumerRebalanceListener {
         reportLoss(partition, before, after);
         consumer.seek(partition, after.offset());
         waiting.remove(partition);
-        feeds.put(partition, new Feed(partition, log, after, recall.memos().apply(partition.partition())));
+        feeds.put(
+                partition,
+                new Feed(
+                        partition,
+                        log,
+                        after,
+                        recall.memos().apply(partition.partition()),
+                        recall.settings().grace()));
     }
 
     /** After a reset no commit tells which letters are owed, so they come first. If that fails, the partition is admitted anew. */

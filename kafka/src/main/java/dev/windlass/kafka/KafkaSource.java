@@ -153,7 +153,8 @@ public final class KafkaSource {
                     start.offsets());
             runningFeeds = feeds;
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
-                    Scouts scouts = new Scouts(settings, parser, probe, closer)) {
+                    Scouts scouts = new Scouts(settings, parser, probe, closer);
+                    LeapChecks leapChecks = new LeapChecks(settings, parser, closer)) {
                 while (!stopping) {
                     tolerating(closer, () -> {
                         closer.look(consumer);
@@ -161,7 +162,8 @@ public final class KafkaSource {
                             return;
                         }
                         feeds.fetch();
-                        settle(feeds);
+                        settle(feeds, closer.clock());
+                        leapChecks.tend(feeds.all());
                         repay(feeds, repayment);
                         send(feeds, closer, deliveries, senders);
                         scouts.tend(feeds.all());
@@ -169,7 +171,7 @@ public final class KafkaSource {
                     });
                 }
             }
-            settle(feeds);
+            settle(feeds, closer.clock());
             tolerating(closer, feeds::commit);
         } catch (WindlassException e) {
             throw e.status() == HttpURLConnection.HTTP_PRECON_FAILED ? commits.otherCluster() : e;
@@ -271,13 +273,13 @@ public final class KafkaSource {
     }
 
     /** Takes the verdicts that have come, in the order of each partition's batches. */
-    private void settle(Feeds feeds) {
+    private void settle(Feeds feeds, ClusterClock clock) {
         for (Feed feed : feeds.all()) {
             for (Parcel parcel : List.copyOf(feed.parcels())) {
                 parcel.outcome()
                         .filter(_ -> parcel == feed.parcels().getFirst())
                         .ifPresent(outcome -> {
-                            feed.settle(outcome);
+                            feed.settle(outcome, clock.millis());
                             tally.count(
                                     outcome.judgement().accepted(),
                                     outcome.judgement().letters(),

@@ -3,32 +3,44 @@ package dev.windlass.kafka;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** What a partition's undelivered records show of its time, as far as they have been looked at. */
 final class Preview {
-    private final LinkParser parser;
-    private final long openFromMillis;
-    private final long nowMillis;
+    private final ShownTimes shownTimes;
     private final long graceMillis;
-    private final RecentTimes recent = new RecentTimes();
+    private final RecentTimes recent;
+
     private Times times = Times.NONE;
+    private long median;
+    private @Nullable Leap leap;
     private long earliest = Long.MAX_VALUE;
 
-    /** Links before {@code openFromMillis} are late already, and those after {@code nowMillis} show nothing. */
-    Preview(LinkParser parser, long openFromMillis, long nowMillis, long graceMillis) {
-        this.nowMillis = nowMillis;
-        this.parser = parser;
-        this.openFromMillis = openFromMillis;
+    Preview(ShownTimes shownTimes, FirmTime delivered, long graceMillis) {
+        this.shownTimes = shownTimes;
         this.graceMillis = graceMillis;
+        recent = delivered.recent();
+        median = delivered.shown();
     }
 
     void add(List<ConsumerRecord<byte[], byte[]>> records) {
         long[] shown = records.stream()
-                .flatMapToLong(this::timeShownBy)
-                .filter(time -> time <= nowMillis)
+                .flatMapToLong(record -> shownTimes.of(record).stream())
                 .toArray();
-        earliest = LongStream.of(shown).filter(time -> time >= openFromMillis).reduce(earliest, Math::min);
-        times = times.after(shown).withFirm(recent.add(shown).orElse(times.firm()));
+        earliest = LongStream.of(shown)
+                .filter(time -> time >= shownTimes.openFromMillis())
+                .reduce(earliest, Math::min);
+        times = times.after(shown);
+        recent.add(shown).ifPresent(next -> {
+            next.leapFrom(median, graceMillis).ifPresent(found -> leap = found.and(leap));
+            median = next.time();
+            times = times.withFirm(median);
+        });
+    }
+
+    @Nullable
+    Leap leap() {
+        return leap;
     }
 
     Times times() {
@@ -49,17 +61,6 @@ final class Preview {
 
     /** Returns the latest time that keeps the windows of all these links open, if there are no others. */
     long latestSafeTime() {
-        return Math.min(earliest, nowMillis - graceMillis) + graceMillis;
-    }
-
-    private LongStream timeShownBy(ConsumerRecord<byte[], byte[]> record) {
-        try {
-            var link = parser.parse(record);
-            long shown = Delivery.timeShownBy(link, record);
-            // A link that is not late must not pass for one by its timestamp.
-            return LongStream.of(link.time() >= openFromMillis ? Math.max(shown, openFromMillis) : shown);
-        } catch (IllegalArgumentException _) {
-            return LongStream.empty();
-        }
+        return Math.min(earliest, shownTimes.nowMillis() - graceMillis) + graceMillis;
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -14,7 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TimeoutException;
 
-/** Reads records of one partition that the group has been past, through a consumer of its own. */
+/** Reads records of one partition apart from the group's reading, through a consumer of its own. */
 final class Rereading implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(200);
 
@@ -76,6 +77,7 @@ final class Rereading implements AutoCloseable {
 
     @Override
     public void close() {
-        consumer.close();
+        // A fetch that waits at the log's end would hold up an orderly close.
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
 }

@@ -1,13 +1,11 @@
 package dev.windlass.kafka;
 
-import dev.windlass.client.Status;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -96,10 +94,10 @@ final class Scouts implements AutoCloseable {
         if (end == null || end.epoch() != leaderEpoch) {
             return null;
         }
-        Status cluster = closer.cluster();
-        long openFrom = cluster.startOf(Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L));
         Preview preview = new Preview(
-                parser, openFrom, standing.seenAt(), settings.grace().toMillis());
+                new ShownTimes(parser, closer.openFrom(), standing.seenAt()),
+                feed.firmTime(),
+                settings.grace().toMillis());
         TopicPartition partition = new TopicPartition(settings.topic(), feed.partition());
         long from = feed.bookmark().offset();
         long atMillis = standing.seenAt();
@@ -163,7 +161,9 @@ final class Scouts implements AutoCloseable {
                                 : closer.fastestTime());
             }
         }
-        feed.noteReached(found.preview().limit(Math.min(reached, found.atMillis())));
+        feed.noteReached(
+                found.preview().limit(Math.min(reached, found.atMillis())),
+                found.preview().leap());
     }
 
     private boolean hidesNothing(Feed feed, Position end) {

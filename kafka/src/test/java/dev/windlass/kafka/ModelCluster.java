@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,6 +40,9 @@ final class ModelCluster implements AutoCloseable {
 
     /** Not even those that it waits for are taken, unless they have a link for it. */
     volatile boolean isOutOfMemory;
+
+    /** A batch that has a link of such a time is not taken. */
+    volatile LongPredicate refusesTime = _ -> false;
 
     volatile boolean isDown;
     volatile long clockLeadMillis;
@@ -120,6 +124,12 @@ final class ModelCluster implements AutoCloseable {
                 if (isFullOfLaterWindows
                         && !body.isEmpty()
                         && firstWaitingTime(exchange, body) / WINDOW_MILLIS > firstOpenWindow()) {
+                    reply(exchange, 429, Map.of());
+                    return;
+                }
+                if (body.lines()
+                        .dropWhile("src,dst,time,kind"::equals)
+                        .anyMatch(line -> refusesTime.test(Long.parseLong(srcAndTime(line)[1])))) {
                     reply(exchange, 429, Map.of());
                     return;
                 }

@@ -8,25 +8,10 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each test asserts what should happen. */
 class OpenKafkaBugsTest extends SourceFixture {
-    @Test
-    @KnownBug(fails = "the time that the partition has reached")
-    void aLongRunFromAFastClockDoesNotMoveItsPartitionPastTheLinksBehindIt() {
-        RecentTimes recent = new RecentTimes();
-        assertThat(recent.add(run(5))).hasValue(5);
-
-        long reached = LongStream.of(900, 6)
-                .flatMap(time -> recent.add(run(time)).stream())
-                .max()
-                .orElse(5);
-
-        assertThat(reached).as("the time that the partition has reached").isLessThanOrEqualTo(6);
-    }
-
     @Test
     @KnownBug(fails = "the links after the reset")
     void linksThatTheLastReleaseSentCountOnceAfterAReset() throws Exception {
@@ -75,9 +60,5 @@ class OpenKafkaBugsTest extends SourceFixture {
         Thread.sleep(5_000);
 
         assertThat(cluster.accepted()).as("the links that got in").contains("0", Integer.toString(later));
-    }
-
-    private static long[] run(long time) {
-        return LongStream.generate(() -> time).limit(RecentTimes.WITNESSES).toArray();
     }
 }

@@ -89,9 +89,12 @@ class WatermarkTest {
         RecentTimes recent = new RecentTimes();
 
         assertThat(recent.add(run(900, RecentTimes.WITNESSES - 1))).isEmpty();
-        assertThat(recent.add(run(5, RecentTimes.WITNESSES))).hasValue(5);
-        assertThat(recent.add(run(6, RecentTimes.WITNESSES))).hasValue(6);
-        assertThat(recent.add(run(0, RecentTimes.WITNESSES))).hasValue(6);
+        assertThat(recent.add(run(5, RecentTimes.WITNESSES)).map(RecentTimes.Median::time))
+                .hasValue(5L);
+        assertThat(recent.add(run(6, RecentTimes.WITNESSES)).map(RecentTimes.Median::time))
+                .hasValue(6L);
+        assertThat(recent.add(run(0, RecentTimes.WITNESSES)).map(RecentTimes.Median::time))
+                .hasValue(6L);
     }
 
     @Test

@@ -1,0 +1,101 @@
+package dev.windlass.kafka;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out a partition's {@linkplain Times#firm firm time}. It follows the median of the latest links, but takes a {@link Leap}
+ * only once the records behind it have been checked, and then only as far as those allow. It does no I/O.
+ */
+final class FirmTime {
+    private final long graceMillis;
+    private final RecentTimes recent = new RecentTimes();
+
+    /** For the start of each window that checks have found undelivered links for, the offset of the last. */
+    private final NavigableMap<Long, Long> awaited = new TreeMap<>();
+
+    private long shown;
+
+    /** As much of the shown time as rests on no unchecked leap. */
+    private long trusted;
+
+    /** What will be trusted after the check that is under way. */
+    private long trustedNext;
+
+    private @Nullable Leap unchecked;
+    private @Nullable Leap inCheck;
+
+    FirmTime(Times committed, long graceMillis) {
+        this.graceMillis = graceMillis;
+        trusted = committed.firm();
+        // An earlier reader may have seen a leap, and stopped before it had any firm time.
+        shown = committed.links() > 0 ? Math.max(0, trusted) : trusted;
+    }
+
+    /** Takes the times of delivered links. A median that has yet to come says nothing of unread links. */
+    void add(long[] times, long nowMillis) {
+        recent.add(times)
+                .filter(median -> median.time() <= nowMillis)
+                .ifPresent(median ->
+                        show(median.time(), median.leapFrom(shown, graceMillis).orElse(null)));
+    }
+
+    /** Takes a time that undelivered links show, and any leap on the way to it. */
+    void raise(long time, @Nullable Leap leap) {
+        if (time > shown) {
+            show(time, leap);
+        }
+    }
+
+    private void show(long time, @Nullable Leap leap) {
+        shown = time;
+        unchecked = leap == null ? unchecked : leap.and(unchecked);
+        trusted = unchecked == null && inCheck == null ? time : Math.min(trusted, time);
+        trustedNext = Math.min(trustedNext, time);
+    }
+
+    /** Returns the firm time once the records before an offset are delivered. */
+    long at(long offset) {
+        while (!awaited.isEmpty() && awaited.firstEntry().getValue() < offset) {
+            awaited.pollFirstEntry();
+        }
+        return awaited.isEmpty() ? trusted : Math.min(trusted, awaited.firstKey() + graceMillis);
+    }
+
+    /** Returns the time that the links show, checked or not. */
+    long shown() {
+        return shown;
+    }
+
+    /** Returns a copy, for a look at undelivered links to go on from. */
+    RecentTimes recent() {
+        return recent.copy();
+    }
+
+    boolean needsCheck() {
+        return unchecked != null && inCheck == null;
+    }
+
+    Leap beginCheck() {
+        Leap leap = Objects.requireNonNull(unchecked);
+        inCheck = leap;
+        unchecked = null;
+        trustedNext = shown;
+        return leap;
+    }
+
+    /** Takes what {@link Sequel#read} has returned. */
+    void endCheck(Map<Long, Long> lastOffsets) {
+        lastOffsets.forEach((windowStart, offset) -> awaited.merge(windowStart, offset, Math::max));
+        inCheck = null;
+        trusted = unchecked == null ? shown : trustedNext;
+    }
+
+    void abandonCheck() {
+        unchecked = Objects.requireNonNull(inCheck).and(unchecked);
+        inCheck = null;
+    }
+}

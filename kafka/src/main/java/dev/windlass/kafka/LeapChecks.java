@@ -1,0 +1,73 @@
+package dev.windlass.kafka;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+
+/** Has the {@link Sequel} of each {@link Leap} read in the background, while the partition's batches go on. */
+final class LeapChecks implements AutoCloseable {
+    /** Each has a consumer of its own. */
+    private static final int MAX_CHECKS = 4;
+
+    private final SourceSettings settings;
+    private final LinkParser parser;
+    private final Closer closer;
+    private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<Feed, Future<Map<Long, Long>>> underWay = new HashMap<>();
+
+    LeapChecks(SourceSettings settings, LinkParser parser, Closer closer) {
+        this.settings = settings;
+        this.parser = parser;
+        this.closer = closer;
+    }
+
+    void tend(Collection<Feed> feeds) {
+        Map.copyOf(underWay).forEach((feed, check) -> {
+            if (check.isDone()) {
+                underWay.remove(feed);
+                take(check, feed);
+            }
+        });
+        feeds.stream()
+                .filter(feed -> feed.firmTime().needsCheck())
+                .sorted(Comparator.comparingLong(feed -> closer.timeHeldBy(feed.partition())))
+                .limit(MAX_CHECKS - underWay.size())
+                .forEach(feed -> underWay.put(feed, start(feed)));
+    }
+
+    private Future<Map<Long, Long>> start(Feed feed) {
+        Sequel sequel = new Sequel(
+                feed.firmTime(),
+                feed.bookmark().offset(),
+                new ShownTimes(parser, closer.openFrom(), closer.clock().millis()),
+                closer.cluster(),
+                settings.grace().toMillis());
+        TopicPartition partition = new TopicPartition(settings.topic(), feed.partition());
+        return background.submit(() -> {
+            try (Rereading log = new Rereading(settings, partition)) {
+                return sequel.read(log);
+            }
+        });
+    }
+
+    private static void take(Future<Map<Long, Long>> check, Feed feed) {
+        if (check.state() == Future.State.SUCCESS) {
+            feed.noteChecked(check.resultNow());
+        } else if (check.exceptionNow() instanceof RetriableException) {
+            feed.firmTime().abandonCheck();
+        } else {
+            throw Parcel.failureOf(check);
+        }
+    }
+
+    @Override
+    public void close() {
+        background.shutdownNow();
+    }
+}
