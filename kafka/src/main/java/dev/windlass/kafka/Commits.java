@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import org.apache.kafka.common.TopicPartition;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -194,8 +195,12 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         return words.subList(index, words.size());
     }
 
-    /** Tells an operator how to move the offsets of {@code TOPIC} or {@code TOPIC:PARTITION}. */
-    String resetCommand(String scope, String target) {
+    /** Tells an operator how to move a partition's offset. */
+    String resetCommand(TopicPartition partition, String target) {
+        return resetCommand(partition.topic() + ":" + partition.partition(), target);
+    }
+
+    private String resetCommand(String scope, String target) {
         return "stop the group's sources, and run kafka-consumer-groups.sh with --group %s --topic %s --reset-offsets %s --execute"
                 .formatted(group, scope, target);
     }

@@ -45,6 +45,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private final Recall recall;
     private final Map<TopicPartition, Long> starts;
     private final Leaders leaders;
+    private final Reconnections reconnections;
 
     /** As the callbacks have told it. Other threads count it. */
     private final Set<TopicPartition> assigned = ConcurrentHashMap.newKeySet();
@@ -82,6 +83,7 @@ final class Feeds implements ConsumerRebalanceListener {
         this.commits = commits;
         this.recall = recall;
         leaders = new Leaders(topics);
+        reconnections = new Reconnections(consumer);
     }
 
     Collection<Feed> all() {
@@ -146,6 +148,11 @@ final class Feeds implements ConsumerRebalanceListener {
                 }
             });
             ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+            if (reconnections.happened()) {
+                // Only a broker that has been restored from a backup changes its log under the same leader epoch.
+                feeds.keySet().forEach(this::end);
+                return;
+            }
             feeds.forEach((partition, feed) -> {
                 OffsetAndMetadata next = records.nextOffsets().get(partition);
                 if (next != null) {
@@ -245,6 +252,9 @@ final class Feeds implements ConsumerRebalanceListener {
         LeaderLog log;
         try {
             log = probe.survey(partition, known.map(Bookmark::progress).orElse(null), leaderEpoch);
+            if (known.isPresent() && !recalled.containsKey(partition)) {
+                probe.requireSameRecords(partition, known.get().judged(), log.firstUnread());
+            }
         } catch (RetriableException e) {
             problems.add("Cannot look at the log of " + partition + ": " + e.getMessage());
             return;

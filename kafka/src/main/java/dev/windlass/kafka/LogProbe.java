@@ -1,5 +1,8 @@
 package dev.windlass.kafka;
 
+import java.util.Optional;
+import dev.windlass.kafka.Judged.Range;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -25,12 +28,13 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a partition's leader about its log, through a consumer that is in no group and fetches nothing. */
+/** Asks a partition's leader about its log, through consumers that are in no group. */
 final class LogProbe implements AutoCloseable {
     /** The other partitions wait meanwhile. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Consumer<byte[], byte[]> consumer;
+    private final Consumer<byte[], byte[]> reader;
     private final Topics topics;
     private final Commits commits;
 
@@ -41,12 +45,15 @@ final class LogProbe implements AutoCloseable {
         this.topics = topics;
         this.commits = commits;
         consumer = loneConsumer(settings, "-probe", IsolationLevel.READ_UNCOMMITTED);
+        reader = loneConsumer(settings, "-first", IsolationLevel.READ_COMMITTED);
     }
 
     /** Returns a consumer that is in no group. The suffix goes after any client id in the settings. */
     static Consumer<byte[], byte[]> loneConsumer(SourceSettings settings, String idSuffix, IsolationLevel isolation) {
         Map<String, Object> config = new HashMap<>(settings.kafka());
         config.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
+        // A fetch that waits at the log's end holds up the next question.
+        config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
         config.keySet().removeIf(name -> name.startsWith("group."));
         config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + idSuffix);
         config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
@@ -132,6 +139,28 @@ final class LogProbe implements AutoCloseable {
         }
     }
 
+    /**
+     * Stops the source if the epoch in which it would go on starts with another record than the one that it has read. A missing
+     * record proves nothing, since compaction removes some.
+     */
+    void requireSameRecords(TopicPartition partition, Judged judged, Position firstUnread) throws InterruptedException {
+        Optional<Range> last = judged.read().reversed().stream()
+                .filter(range -> range.epoch() == firstUnread.epoch() && range.from() < firstUnread.offset())
+                .filter(range -> range.mark() != Range.NO_MARK)
+                .findFirst();
+        if (last.isEmpty()) {
+            return;
+        }
+        long from = last.get().from();
+        Rereading log = new Rereading(reader, partition);
+            List<ConsumerRecord<byte[], byte[]>> first = from < log.logStart() ? List.of() : log.head(from, from + 1);
+            if (!first.isEmpty() && Range.markOf(first) != last.get().mark()) {
+                throw new KafkaException(
+                        "Offset %d of %s holds another record than the one that was read there, so Kafka has been restored from a backup. To read the new records: %s"
+                                .formatted(from, partition, commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_BACKUP")));
+            }
+    }
+
     private static long offsetIn(Map<TopicPartition, Long> offsets, TopicPartition partition) {
         return Objects.requireNonNull(offsets.get(partition));
     }
@@ -181,18 +210,18 @@ final class LogProbe implements AutoCloseable {
 
     private String explainGap(TopicPartition partition, long offset, long start, long end) {
         String name = partition.topic() + "/" + partition.partition();
-        String scope = partition.topic() + ":" + partition.partition();
         if (offset < start) {
             return "Kafka deleted offsets %d to %d of %s before they were delivered. To go on without them: %s"
-                    .formatted(offset, start - 1, name, commits.resetCommand(scope, "--to-offset " + start));
+                    .formatted(offset, start - 1, name, commits.resetCommand(partition, "--to-offset " + start));
         }
         return "The log of %s was read to offset %d, but has then changed, and now starts at %d and ends at %d. Its leader epochs do not show which records are new. To read them: %s"
                 .formatted(
-                        name, offset, start, end, commits.resetCommand(scope, "--to-datetime TIME_BEFORE_THE_CHANGE"));
+                        name, offset, start, end, commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_CHANGE"));
     }
 
     @Override
     public void close() {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
+        reader.close(CloseOptions.timeout(Duration.ZERO));
     }
 }

@@ -27,8 +27,13 @@ final class Rereading implements AutoCloseable {
     private final TopicPartition partition;
 
     Rereading(SourceSettings settings, TopicPartition partition) {
+        this(LogProbe.loneConsumer(settings, "-again-" + partition.partition(), IsolationLevel.READ_COMMITTED), partition);
+    }
+
+    /** Whoever lends its consumer in this way closes that itself. */
+    Rereading(Consumer<byte[], byte[]> consumer, TopicPartition partition) {
+        this.consumer = consumer;
         this.partition = partition;
-        consumer = LogProbe.loneConsumer(settings, "-again-" + partition.partition(), IsolationLevel.READ_COMMITTED);
         consumer.assign(List.of(partition));
     }
 
@@ -77,7 +82,6 @@ final class Rereading implements AutoCloseable {
 
     @Override
     public void close() {
-        // A fetch that waits at the log's end would hold up an orderly close.
         consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
 }

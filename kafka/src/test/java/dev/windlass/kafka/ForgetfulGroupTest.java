@@ -88,6 +88,36 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(35));
     }
 
+    /** The source waits for the cluster's status, and so fetches nothing, until the log has grown past its offset. */
+    @Test
+    void aSourceThatStaysInItsGroupThroughARestoreOfKafkaSkipsNothing() throws Exception {
+        kafka.put("session.timeout.ms", 100_000);
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        broker.backUp();
+        produce(0, 10, 20, 0);
+        Running running = start(NEVER, NEVER);
+        await(() -> committedOffsets() == 20);
+
+        synchronized (cluster) {
+            await(cluster::hasWaitingCall);
+            producer.close();
+            broker.restore();
+            createProducer();
+            produce(0, 20, 35, 0);
+        }
+
+        sources.remove(running);
+        await(() -> running.task().isDone() || cluster.accepted().size() > 20);
+        running.source().stop();
+        assertThat(cluster.accepted()).isEqualTo(ids(20));
+        assertThatItStops(running).hasMessageContainingAll("Offset 10 of " + topic, "restored", "--reset-offsets");
+        cluster.answersReusedKeys = true;
+        commit(5, "");
+        readUpTo(25);
+        assertThat(cluster.accepted()).isEqualTo(ids(35));
+    }
+
     /** The new records get the epoch and the offsets of records 10 and later, which the cluster has had. */
     private void restoreKafkaAndWrite(int newRecords) throws Exception {
         produce(0, 0, 10, 0);

@@ -48,6 +48,8 @@ final class ModelCluster implements AutoCloseable {
     volatile long clockLeadMillis;
     volatile String id = "first";
 
+    private volatile boolean hasCall;
+
     private final HttpServer server;
     private final Map<String, Decided> decided = new HashMap<>();
     private final List<String> accepted = new ArrayList<>();
@@ -57,7 +59,10 @@ final class ModelCluster implements AutoCloseable {
 
     ModelCluster() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", this::handle);
+        server.createContext("/", exchange -> {
+            hasCall = true;
+            handle(exchange);
+        });
         server.start();
     }
 
@@ -104,7 +109,13 @@ final class ModelCluster implements AutoCloseable {
         onWallClock = true;
     }
 
+    /** Tells whoever holds this cluster's monitor whether a call waits for it. */
+    boolean hasWaitingCall() {
+        return hasCall;
+    }
+
     private synchronized void handle(HttpExchange exchange) throws IOException {
+        hasCall = false;
         String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
         String meant = exchange.getRequestHeaders().getFirst("Windlass-Cluster");
         if (isDown || (meant != null && !meant.equals(id))) {
